@@ -2,10 +2,21 @@
 
 **Found by** the tester of failures at scale (a model).
 
-**How it shows.** Two readers were frozen for 15 s on full cores. The one whose leader stayed caught up in 9 s, and the other in 33. With more load it never did, and retention overtook it. It is the likely reason why consumers read 73% of their share in [the hour at peak](../../an-hour-at-peak.md).
+**How it showed.** Two readers were frozen for 15 s on full cores. The one whose leader stayed caught up in 9 s, and the other in 33. With more load it never did, and retention overtook it. It is the likely reason why consumers read 73% of their share in [the hour at peak](../../an-hour-at-peak.md) (`owned-24`).
 
-**Cause.** Only a fetch sets `ConsumerProgress.followedFrom`, so a new leader takes the reader for a replay, and serves it on the bulk threads.
+**Cause.** A reader was spared the background threads only if this very process had seen it at the tail. A new leader had not, nor had a restarted node, and nobody had seen one that started late.
+A stall did further harm. Every reader that was behind got an even share of the room for answers, however little it wanted, which left 1.7 MB a fetch for one that needed 27 MB a second.
 
-**The bug is still open.** Proposed: a follower notes the positions that its leader shares. In a trial both then caught up in 12 s. That does nothing for a restarted node.
+**Fix.**
 
-**Test.** `testing/bugs/partitions/wharves-4.py` is expected to fail. It needs six cores.
+- A follower notes who is at the tail, from the positions that its leader shares.
+- Anyone is only late who is within ten minutes of appends of the log's end, or of what retention has deleted, outside migrated history. That goes by the rate of the last 10 s, which any node knows half a second after the first fetch.
+- A reader whose last answer nearly filled its share divides the room only with others like it.
+
+Going by the events' age was rejected: history that has just been loaded would be replayed ahead of background work, with no read-ahead, though no tail runs away from its reader.
+
+With a third reader that starts 17 s late, the finder's script had all three caught up after 13 s. Before, one did, one was 25 s behind after 41 s, and retention overtook the third.
+
+**Cost.** On a stream that is being appended to, the last ten minutes of a replay go before a backfill, on up to half of the serving threads, and are not read ahead.
+
+**Tests.** `LateReadersTest`, `TailWindowTest` and `AnswerBudgetTest`.

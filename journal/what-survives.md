@@ -1,0 +1,34 @@
+# What survives a young collection
+
+## The problem
+
+At `machine` size, the three log nodes had four or five full collections a run between them, of 120 to 175 ms, and those marked the worst seconds of lag. [Earlier marking](read-backs-and-full-collections.md#the-pauses) had not helped, and nobody had looked at what survived.
+
+We dumped a node's heap during the main job, at a sixth of its rate with all 300 consumers, and charged each object to the nearest of our classes on its shortest path from a root.
+
+| MB | in the warm-up | in the backfill |
+|---|---|---|
+| The tail's pages | 28 | 3 |
+| Their filtered copies | 28 | 3 |
+| Buffers that are kept for appends and for the backfill | 40 | 130 |
+| All | 159 | 220 |
+
+**Pages survive only while someone lags,** as cold consumers do, and as all do after a pause. At the full rate they then fill their room, which is about 190 MB. One position stood for a whole partition, so any one reader kept both forms and every copy. So did one that had disconnected, for 3 s: that kept up to 26 MB of a replay's pages.
+
+**But the full collections had another cause.** The launcher puts a floor under the young generation, and G1 lets such a floor take half of its reserve. That left 5% of the heap for survivors once the old generation had grown. They didn't fit, so whole young regions were kept as old ones, the heap was full, and the next collection was a full one.
+
+## Options
+
+A heap of 512 MB makes this happen at 24,000 appends a second. These are single runs of a million events on five cores, with each setting on the node that it is compared with.
+
+| | full collections, before and after | collections that ran out of room | all pauses, s |
+|---|---|---|---|
+| **`G1ReservePercent=30`** | 9, 1 | 19, 2 | 3.8, 1.8 |
+| `SurvivorRatio=3` | 4, 6 | 8, 12 | 2.6, 2.5 |
+| Both | 10, 1 | 20, 2 | 4.1, 2.3 |
+
+The launcher sets a reserve of 40, so that a fifth of the heap stays free, which is twice what the main job's pages can come to. The young generation shrinks instead while the old one is over 47% of the heap.
+
+A page is now kept only for the views that have yet to pass it, and a copy only for its own filter's readers. A reader that has disconnected keeps nothing. A whole crowd that lags still fills the room, as it should: each would otherwise open the same events again.
+
+We had guessed that one lagging reader explained the pauses. It may explain why the first ones came so early, but the small heap had them with hardly a page cached.
