@@ -6,6 +6,13 @@
 
 **Cause.** Answers to the crowd overflow the queue, and `PeerProbes` loses probes in the same bursts. `FitnessExchange.betterAmong` then takes any fit replica. With no consumers left, the front looks well.
 
-**The bug is still open.** Proposed: a node that is merely slow hands over only within its rank. In a trial nothing moved, and the p99 was 0.30 s.
+**Fix.** A front whose only symptom is loss, of a quarter of its probes or less, gives way only to other fronts (`FitnessWatch.sparesStores`). Its alarm says so.
 
-**Test.** `testing/bugs/cluster/wharves-5.py` is expected to fail. It needs six cores.
+The first trial kept every slow node's groups within its rank, and nothing moved. But a front with a dying disk would then have led for ever, as would any slow node of a home zone. Only loss can be the crowd's own doing and vanish with it.
+We looked for a way to tell a burst's losses from a bad link's, and found none: at 5% of random loss, the probes to all peers also stall within 30 ms of each other.
+
+**Cost.** A front on a link that really loses up to a quarter of its probes keeps its partitions, unless another front has a replica. Its operator is told by `node-unfit`.
+
+**The same mistake elsewhere.** With one peer left, a node took that peer's pauses for its own delay, and handed everything to it. Delay now needs two peers that answer.
+
+**Tests.** `StoresTest.aFrontThatLosesSomePacketsGivesWayOnlyToFronts` and `SlowNodesTest.survivorIsNotSlowForItsLastPeersPauses`. `aFrontThatIsSlowWhateverItSendsGivesWayToStores` guards the other symptoms.

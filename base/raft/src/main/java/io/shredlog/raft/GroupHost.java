@@ -124,6 +124,9 @@ public interface GroupHost {
    */
   void rankLeadersWith(ToIntFunction<NodeId> rank);
 
+  /** Names who says to which nodes this one may give way just now. It is asked on the Raft loop. */
+  void giveWayTo(Predicate<NodeId> worthIt);
+
   /** The open replica of a group. */
   Optional<Replica<?>> find(GroupId id);
 

@@ -196,6 +196,22 @@ class SlowNodesTest {
     }
   }
 
+  @Test
+  void survivorIsNotSlowForItsLastPeersPauses() {
+    world.network().isolate(new NodeId(3));
+    world.runFor(ofSeconds(10));
+    long kept = led(1);
+
+    for (int pause = 0; pause < 60; pause++) {
+      cluster.machine(2).pause();
+      world.runFor(ofMillis(150));
+      cluster.machine(2).resume();
+      world.runFor(ofMillis(3));
+      assertThat(cluster.context(1).groups().isFit(new NodeId(1))).isTrue();
+    }
+    assertThat(led(1)).isPositive().isGreaterThanOrEqualTo(kept);
+  }
+
   private void demandTakeOver(int node, Ailment ailment) {
     afflict(node, ailment, 1);
     world.runUntil("it leads nothing", ofSeconds(5), () -> led(node) == 0);

@@ -1,20 +1,25 @@
 package io.shredlog.cluster;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.topology.LeadRank;
 import io.shredlog.env.NodeId;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A few fronts lead everything, and stores lead only what no front can. */
 class StoresTest {
@@ -71,6 +76,37 @@ class StoresTest {
     site.world.runFor(ofSeconds(15));
 
     assertOneFrontEach();
+  }
+
+  @Test
+  void aFrontThatLosesSomePacketsGivesWayOnlyToFronts() {
+    site = new ZonedCluster("abc" + "ABC".repeat(2), 6);
+    long terms = partitionTerms();
+
+    site.world.network().slow(new NodeId(1), Duration.ZERO, 0.05);
+    site.world.runFor(ofSeconds(60));
+
+    assertThat(partitionTerms()).isEqualTo(terms);
+    assertThat(site.groups())
+        .filteredOn(group -> site.leaderOf(group).id().value() == 1)
+        .isNotEmpty()
+        .allMatch(group -> group.kind() == GroupKind.PARTITION);
+    assertThat(site.alarms())
+        .singleElement()
+        .extracting(Alarm::message, STRING)
+        .startsWith("n1 leads only what no fit front can.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 0, 2", "0, 0.3, 2", "0, 0, 600", "0, 0.05, 600"})
+  void aFrontThatIsSlowWhateverItSendsGivesWayToStores(int delay, double loss, int sync) {
+    site = new ZonedCluster("abc" + "ABC".repeat(2), 6);
+
+    site.world.network().slow(new NodeId(1), ofMillis(delay), loss);
+    site.cluster.machine(1).slowDisk(ofMillis(sync));
+
+    site.world.runUntil(
+        "it leads nothing", ofSeconds(15), () -> !site.cluster.context(1).groups().leadsAny());
   }
 
   @Test
@@ -156,6 +192,18 @@ class StoresTest {
         .forEach(node -> site.cluster.add(site.call(NodeRoutes.ADD, node)));
     site.cluster.awaitJoined();
     site.world.runFor(ofMinutes(2));
+  }
+
+  private long partitionTerms() {
+    return site.partitions().stream()
+        .map(
+            partition ->
+                site.cluster
+                    .context(partition.replicas().getFirst().value())
+                    .groups()
+                    .find(partition.group()))
+        .mapToLong(replica -> replica.orElseThrow().status().term())
+        .sum();
   }
 
   private void assertOneFrontEach() {

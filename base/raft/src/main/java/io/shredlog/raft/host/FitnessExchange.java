@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
@@ -34,6 +35,7 @@ final class FitnessExchange {
   private volatile Fitness own = Fitness.FIT;
   private volatile boolean hasFitPeer = true;
   private volatile ToIntFunction<NodeId> rank = _ -> 0;
+  private volatile Predicate<NodeId> worthIt = _ -> true;
 
   FitnessExchange(Env env, Supplier<Collection<NodeId>> peers) {
     this.env = env;
@@ -54,6 +56,10 @@ final class FitnessExchange {
 
   void rankWith(ToIntFunction<NodeId> given) {
     rank = given;
+  }
+
+  void giveWayTo(Predicate<NodeId> given) {
+    worthIt = given;
   }
 
   /** Of some nodes, all that are best to hand over to: the fit ones if any, of the lowest rank. */
@@ -85,7 +91,8 @@ final class FitnessExchange {
   /** Those of these voters to whom this node gives way: the fit ones, or else any that are slow. */
   List<NodeId> betterAmong(List<NodeId> voters) {
     Fitness mine = own;
-    List<NodeId> fit = givesWay() ? voters.stream().filter(this::isFit).toList() : List.of();
+    List<NodeId> fit =
+        givesWay() ? voters.stream().filter(this::isFit).filter(worthIt).toList() : List.of();
     return fit.isEmpty() && mine == Fitness.UNFIT
         ? voters.stream().filter(voter -> fitnessOf(voter) == Fitness.SLOW).toList()
         : fit;

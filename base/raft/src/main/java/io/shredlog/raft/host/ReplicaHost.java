@@ -245,6 +245,11 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
+  public void giveWayTo(Predicate<NodeId> worthIt) {
+    resources.fitness().giveWayTo(worthIt);
+  }
+
+  @Override
   public void declare(Fitness fitness) {
     resources.fitness().declare(fitness);
   }

@@ -3,6 +3,7 @@ package io.shredlog.cluster.health;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
 import io.shredlog.raft.Fitness;
 import io.shredlog.raft.GroupHost;
@@ -54,13 +55,21 @@ public final class FitnessWatch {
   private final Troubles disabling;
   private final Troubles slowing;
   private final Slowness slowness;
+  private final Metadata metadata;
   private boolean wasUnfitAlone;
+
+  /**
+   * A front's answers to a crowd can overflow its own link. The crowd would follow its partitions
+   * to a store, which serves it worse, and the front would seem well until it had them back.
+   */
+  private volatile boolean sparesStores;
 
   public FitnessWatch(Env env, String name, GroupHost groups, Metadata metadata, Alarms alarms) {
     this.env = env;
     this.name = name;
     this.groups = groups;
     this.alarms = alarms;
+    this.metadata = metadata;
     disabling = new Troubles(Fitness.UNFIT);
     slowing = new Troubles(Fitness.SLOW);
     slowness = new Slowness(env, groups, metadata);
@@ -70,6 +79,7 @@ public final class FitnessWatch {
         () ->
             Optional.of("Its replicas are stuck, as when a disk blocks writes.")
                 .filter(_ -> groups.isStuck()));
+    groups.giveWayTo(node -> !sparesStores || !NodeInfo.isStore(metadata.image(), node));
     env.threads().controlLoop().every(LOOK_EVERY, this::look);
   }
 
@@ -82,6 +92,8 @@ public final class FitnessWatch {
     Fitness able = disabling.look();
     Fitness quick = slowing.look();
     boolean crowded = slowness.isCrowded();
+    sparesStores =
+        able != Fitness.UNFIT && quick != Fitness.FIT && slowness.isMerelyLossy() && isFront();
     Fitness fitness = able == Fitness.FIT ? quick : able;
     groups.declare(fitness == Fitness.FIT && crowded ? Fitness.CROWDED : fitness);
     boolean unfitAlone = able == Fitness.UNFIT && groups.isUnfitAlone();
@@ -96,8 +108,15 @@ public final class FitnessWatch {
     }
   }
 
+  private boolean isFront() {
+    return !NodeInfo.isStore(metadata.image(), env.self())
+        && groups.peers().stream().anyMatch(peer -> NodeInfo.isStore(metadata.image(), peer));
+  }
+
   private Alarm alarm(List<String> reasons) {
-    String message = name + " leads only what no fit node can. " + String.join(" ", reasons);
+    String message =
+        "%s leads only what no fit %s can. %s"
+            .formatted(name, sparesStores ? "front" : "node", String.join(" ", reasons));
     return Alarm.of("node-unfit", message).about(name);
   }
 

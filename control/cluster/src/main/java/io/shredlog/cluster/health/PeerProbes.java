@@ -105,9 +105,10 @@ final class PeerProbes {
     loop.every(CHOOSE_EVERY, this::choose);
   }
 
-  /** The round trip to the nearest peer, at its best. */
+  /** The round trip to the nearest peer, at its best. With only one, it may be that one's fault. */
   OptionalDouble bestDelay() {
-    return each(peer -> peer.times.best().orElse(peer.lastNanos())).min();
+    double[] all = each(peer -> peer.times.best().orElse(peer.lastNanos())).toArray();
+    return all.length < 2 ? OptionalDouble.empty() : DoubleStream.of(all).min();
   }
 
   OptionalDouble usualDelay() {

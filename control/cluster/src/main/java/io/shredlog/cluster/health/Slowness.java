@@ -37,6 +37,9 @@ final class Slowness implements FitnessWatch.Trouble {
   /** Its figure wavers, and one good moment must not bring it leaders. */
   private static final long CROWDED_FOR_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** A link that loses more is broken or full, whatever the rhythm of what is sent. */
+  private static final double MOST_LOST_IN_BURSTS = 0.25;
+
   private final Clock clock;
   private final GroupHost groups;
   private final RecentTimes cores;
@@ -44,6 +47,7 @@ final class Slowness implements FitnessWatch.Trouble {
   private volatile PeerProbes.Figures usual = figures(_ -> OptionalDouble.empty());
   private String symptoms = "";
   private boolean slow;
+  private boolean merelyLossy;
   private boolean resting;
   private long slowSinceNanos;
   private long lastSlowNanos;
@@ -73,6 +77,11 @@ final class Slowness implements FitnessWatch.Trouble {
     return now - crowdedUntilNanos < 0;
   }
 
+  /** Whether all that it last showed is a loss of packets that its own bursts could cause. */
+  boolean isMerelyLossy() {
+    return merelyLossy;
+  }
+
   @Override
   public Optional<String> reason() {
     usual = figures(this::usual);
@@ -85,6 +94,9 @@ final class Slowness implements FitnessWatch.Trouble {
       return seemsWell(now);
     }
     symptoms = found;
+    merelyLossy =
+        judge(Symptom.LOSS).equals(Optional.of(found))
+            && best(Symptom.LOSS).orElse(0) <= MOST_LOST_IN_BURSTS;
     slowSinceNanos = slow ? slowSinceNanos : now - provenNanos();
     slow = true;
     lastSlowNanos = now;
