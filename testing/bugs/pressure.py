@@ -1,9 +1,8 @@
-"""For scripts that starve a cluster: cores that are taken away, a crowd of clients, and a bystander who times its appends."""
-import os
+"""For scripts that starve a cluster: cores that are taken away, and a bystander who times its appends."""
 import subprocess
 import time
 
-from rig import CORES, background, event, java, need, spawn
+from rig import CORES, background, event, need, spawn
 
 
 def need_cores(count):
@@ -17,14 +16,6 @@ def pin(pid, cores):
 def hog(cores):
     """A busy loop, which stands for other work."""
     spawn("sh", "-c", "while :; do :; done", cores=cores)
-
-
-def crowd(c, users, settings, stream, partitions, rate, **options):
-    """Starts Crowd.java. `users` has the writer's name and password, and then each consumer's."""
-    return spawn(java(), "-Xmx2g", "-XX:+UseParallelGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=error", "-cp", "apps/distribution/target/shredlog/lib/*",
-                 f"{os.path.dirname(os.path.abspath(__file__))}/Crowd.java",
-                 c.file("settings", "\n".join([f"bootstrap.servers={c.api.bootstrap}", "enable.metrics.push=false", *settings])),
-                 c.file("users", "".join(f"{name} {password}\n" for name, password in users.items())), stream, partitions, rate, **options)
 
 
 class Trickle:

@@ -6,6 +6,21 @@
 
 **Cause.** Every login outlasts `socket.connection.setup.timeout.max.ms=3000`, so its client starts again, and the limit never grows.
 
-**The bug is still open.** Proposed: take that setting out of docs/clients.md. With 30,000 it was 312 connections and 4 s. What that costs with a silent node was not measured. A gate of 16 logins at once made it worse.
+**Fix.** `java.properties` and the manual leave that setting out, so the limit doubles from 1.5 s to 30. librdkafka's limit of 5 s never grows either, so it is left out too. A gate of 16 logins at once had made it worse.
 
-**Test.** `testing/bugs/kafka-protocol/wharves-2.py` is expected to fail. It needs six cores, and on a quick host more busy loops.
+That alone brought [zones-1](../cli/zones-1-producer-dials-its-old-leader.md) partly back, and failed its test: a producer asks nobody for metadata while it dials its silent leader, and those dials now grew. So it also rests 150 ms between dials, which is longer than between questions.
+
+**Cost.** This is the Java client's own network code on a simulated clock, 500 times. Its leader is silent, and so are the first nodes that it asks. With a zone of four lost, one client in 4, 16 and 64 meets each column.
+
+| seconds until it dials another: median; longest | after one silent node | two | three |
+|---|---|---|---|
+| As before | 5.2; 6.3 | 7.8; 9.5 | 10.9; 12.9 |
+| A limit that grows to 6 s | 7.7; 9.9 | 13.2; 16.1 | 19.1; 22.4 |
+| To 30 s | 7.9; 10.9 | 18.6; 25.1 | 40.7; 53.2 |
+| **To 30 s, with the rest** | **3.3; 3.9** | **9.6; 11.3** | **22.3; 25.9** |
+| Kafka's limits | 23.9; 54.1 | 53.6; 84.3 | 83.6; 114.4 |
+
+So most clients are sooner, and the unluckiest later. A connection that closes is made again after 150 ms, and not 50.
+librdkafka dials nodes side by side, and lost nothing. With a frozen leader, 25 producers of each kind were stopped for a median of 3.4 to 4.1 s with the limit, and 3.2 to 3.5 without, in three freezes. The slowest took 7.1 s either way.
+
+**Test.** `JavaSettingsTest.aClientSoonWaitsTenSecondsForALogin`, on the file that `cluster init` writes.

@@ -48,9 +48,11 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             # A silent leader is replaced within 2 s. By default a client waits 30 s for it.
             request.timeout.ms=3000
             socket.connection.setup.timeout.ms=1500
-            socket.connection.setup.timeout.max.ms=3000
-            # With a longer rest, it may dial that leader again and again before it asks for the new one.
+            # Unless it rests longer between dials than between questions, it may dial that leader
+            # again and again before it asks for the new one.
             retry.backoff.max.ms=100
+            reconnect.backoff.ms=150
+            reconnect.backoff.max.ms=1000
             """
                 .formatted(
                     values(authority, "ssl.truststore.type=PEM", "ssl.truststore.location=")));
@@ -66,7 +68,6 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             sasl.password=%s
             # A silent leader is replaced within 2 s. By default a client waits 60 s for it.
             socket.timeout.ms=3000
-            socket.connection.setup.timeout.ms=5000
             # Otherwise a request that times out, as under a quota, may be stored twice.
             enable.idempotence=true
             """

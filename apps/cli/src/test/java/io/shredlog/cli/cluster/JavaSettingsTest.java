@@ -7,11 +7,10 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.ApiVersions;
@@ -31,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Java client's own network code on {@code java.properties}, with a simulated clock. */
 class JavaSettingsTest {
+  private record Dial(Object node, long atMillis) {}
+
   @TempDir Path path;
   private long nowMillis = 1_000_000;
 
@@ -40,12 +41,30 @@ class JavaSettingsTest {
     ProducerConfig config = shippedSettings();
 
     for (int producer = 0; producer < 200; producer++) {
-      assertThat(dialledWithin(7_000, config)).hasSizeGreaterThan(2);
+      assertThat(dialsWithin(7_000, config).stream().map(Dial::node).distinct())
+          .hasSizeGreaterThan(2);
+    }
+  }
+
+  /** A crowd's logins at a busy node take that long, and each new try only adds to them. */
+  @Test
+  void aClientSoonWaitsTenSecondsForALogin() throws IOException {
+    ProducerConfig config = shippedSettings();
+
+    for (int producer = 0; producer < 20; producer++) {
+      List<Dial> dials = dialsWithin(60_000, config);
+      List<Long> times =
+          dials.stream()
+              .filter(dial -> dial.node().equals(dials.getFirst().node()))
+              .map(Dial::atMillis)
+              .toList();
+
+      assertThat(times.get(5) - times.get(4)).isGreaterThan(10_000);
     }
   }
 
   /** No connection completes. The loop is that of a producer which has a batch for its leader. */
-  private Set<Object> dialledWithin(long millis, ProducerConfig config) {
+  private List<Dial> dialsWithin(long millis, ProducerConfig config) {
     var logs = new LogContext();
     var metadata =
         new Metadata(
@@ -58,7 +77,7 @@ class JavaSettingsTest {
         IntStream.rangeClosed(1, 32)
             .mapToObj(port -> InetSocketAddress.createUnresolved("127.0.0.1", port))
             .toList());
-    Set<Object> dialled = new LinkedHashSet<>();
+    var dialled = new ArrayList<Dial>();
     var client =
         new NetworkClient(
             silentNetwork(dialled),
@@ -89,12 +108,12 @@ class JavaSettingsTest {
     return dialled;
   }
 
-  private static Selectable silentNetwork(Set<Object> dialled) {
+  private Selectable silentNetwork(List<Dial> dialled) {
     return standIn(
         Selectable.class,
         (method, arguments) ->
             switch (method) {
-              case "connect" -> dialled.add(arguments[0]);
+              case "connect" -> dialled.add(new Dial(arguments[0], nowMillis));
               case "isChannelReady" -> false;
               case "disconnected" -> Map.of();
               default -> List.of();
