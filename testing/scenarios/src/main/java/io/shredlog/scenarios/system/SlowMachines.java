@@ -1,6 +1,7 @@
 package io.shredlog.scenarios.system;
 
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Words;
@@ -11,6 +12,7 @@ import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Makes one leader's machine slow. The others must take over, and lead until it is well. */
@@ -87,8 +89,8 @@ final class SlowMachines {
     site.demand(
         "healthy nodes take over from " + victim.name(),
         Duration.ofSeconds(ailment.takeOverSeconds),
-        () -> led(node).findAny().isEmpty(),
-        () -> fault + ", and leads " + led(node).map(Replica::id).toList());
+        () -> toHandOver(node, ailment).findAny().isEmpty(),
+        () -> fault + ", and leads " + toHandOver(node, ailment).map(Replica::id).toList());
     cast.demandProgressWhile(fault);
     cast.demandAlarmAbout(victim);
     site.coverage().reached(ailment.label());
@@ -101,7 +103,17 @@ final class SlowMachines {
         .allMatch(node -> node.context().groups().isFit(node.context().self().id()));
   }
 
-  private static Stream<Replica<?>> led(Node node) {
-    return node.context().groups().replicas().stream().filter(one -> one.status().leading());
+  /** All that it leads, but a lossy front keeps what only stores could take. */
+  private static Stream<Replica<?>> toHandOver(Node node, Ailment ailment) {
+    NodeContext context = node.context();
+    Predicate<NodeId> isAnotherFront =
+        id -> !id.equals(context.self().id()) && !NodeInfo.isStore(context.metadata().image(), id);
+    return context.groups().replicas().stream()
+        .filter(one -> one.status().leading())
+        .filter(
+            one ->
+                ailment != Ailment.LOSS
+                    || context.self().isStore()
+                    || one.status().membership().voters().stream().anyMatch(isAnotherFront));
   }
 }
