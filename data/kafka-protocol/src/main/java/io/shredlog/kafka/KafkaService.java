@@ -171,7 +171,9 @@ public final class KafkaService implements AutoCloseable {
                       node.env().threads().sharedLoop())
                   .apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard, held).apis());
-          apis.addAll(new OffsetsApi(node, gate, offsets, readers, imports.sources()).apis());
+          apis.addAll(
+              new OffsetsApi(node, gate, offsets, readers, imports.sources(), partitions.bounds())
+                  .apis());
           apis.addAll(new TransactionApi(node, guard, partitions, coordinator::shardOf).apis());
           apis.replaceAll(late::guard);
           apis.replaceAll(throttling::limit);

@@ -48,6 +48,7 @@ public final class LogService implements Partitions {
   private final AppendPath appends;
   private final FetchPath fetches;
   private final Transactions transactions;
+  private final LogBounds bounds;
 
   private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producers) {
     this.keys = keys;
@@ -61,6 +62,7 @@ public final class LogService implements Partitions {
     replicas.onEnd = transactions.participants()::noteEnd;
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
+    bounds = new LogBounds(node, this::requireLed);
     Runnable weigh =
         () -> {
           node.memory().room(Budget.PRODUCERS).set(producers.heapBytes());
@@ -83,7 +85,7 @@ public final class LogService implements Partitions {
       ProducerBudget producers) {
     var service = new LogService(node, keys, segmentBytes, producers);
     new HoldSearch(node, service, service.replicas.holds).serve();
-    LogBounds.serve(node, service);
+    service.bounds.serve();
     LastAppends.serve(node, service);
     ReadSoFar.serve(node, service, service.fetches);
     Purges.serve(node, service);
@@ -112,6 +114,11 @@ public final class LogService implements Partitions {
     return partition == null || !(partition.serves() || partition.follows())
         ? CompletableFuture.failedFuture(Refusal.notLeader(null))
         : partition.participant().producers();
+  }
+
+  @Override
+  public LogBounds bounds() {
+    return bounds;
   }
 
   @Override

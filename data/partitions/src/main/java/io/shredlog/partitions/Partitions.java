@@ -32,6 +32,9 @@ public interface Partitions {
    */
   CompletableFuture<List<ProducerView>> producers(PartitionId partition);
 
+  /** Where partitions start and end, whichever node leads them. */
+  LogBounds bounds();
+
   /** A new ordered source of appends. */
   Appender appender();
 

@@ -101,7 +101,7 @@ class DeputiesTest {
         .network()
         .intercept(
             (from, to, method, reply) -> {
-              if (from.value() == NODES && !reply && method.matches("log\\.(end|bound)")) {
+              if (from.value() == NODES && !reply && method.matches("log\\.(end|bound.*)")) {
                 dealtWith.add(to.value());
               }
               return Duration.ZERO;
@@ -115,7 +115,7 @@ class DeputiesTest {
 
   private List<Long> ends() {
     return world.await(
-        Futures.all(stream().groups().stream().map(one -> LogBounds.end(last, one)).toList()));
+        Futures.all(stream().groups().stream().map(partitions(NODES).bounds()::end).toList()));
   }
 
   private void migrate() {

@@ -292,7 +292,7 @@ class SkippingTest {
                   .thenApply(answer -> answer.release().getFirst().outcome()));
           offsets.add(partitions.offsetAt(ORDERS, Partitions.LATEST).thenApply(f -> f.offset()));
           offsets.add(partitions.earliestFor("reader", ORDERS).thenApply(f -> f.offset()));
-          offsets.add(LogBounds.start(log.cluster.context(node), partition.replica().id()));
+          offsets.add(partitions.bounds().start(partition.replica().id()));
         }
       }
     }

@@ -59,7 +59,7 @@ public final class ImportService implements KafkaService.Imports {
     this.book = book;
     this.credentials = new Credentials(node);
     this.loop = node.env().threads().sharedLoop();
-    this.positions = new Positions(node, book, loop, this::workOn);
+    this.positions = new Positions(node, partitions.bounds(), book, loop, this::workOn);
     this.ends =
         new SourceEnds(
             node.metadata(),
@@ -69,7 +69,7 @@ public final class ImportService implements KafkaService.Imports {
     node.streams().findMirrorsBy(Import::originOf);
     ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
-    stranded = new StrandedGroups(node, book, loop).start();
+    stranded = new StrandedGroups(node, partitions.bounds(), book, loop).start();
     LogDuty.start(node, loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
     LogDuty.start(node, loop, () -> TopicTaker.start(node));
   }

@@ -62,16 +62,19 @@ public final class Positions implements GroupGate.Voucher {
   private record Shard(String stream, int number, @Nullable List<Long> ends) {}
 
   private final NodeContext node;
+  private final LogBounds bounds;
   private final CommittedOffsets book;
   private final Loop loop;
   private final Function<Import, @Nullable ImportWork> workOn;
 
   Positions(
       NodeContext node,
+      LogBounds bounds,
       CommittedOffsets book,
       Loop loop,
       Function<Import, @Nullable ImportWork> workOn) {
     this.node = node;
+    this.bounds = bounds;
     this.book = book;
     this.loop = loop;
     this.workOn = workOn;
@@ -146,9 +149,7 @@ public final class Positions implements GroupGate.Voucher {
     List<Long> starts = row.startOffsets();
     return Futures.all(
             IntStream.range(0, Math.min(starts.size(), stream.partitions()))
-                .mapToObj(
-                    p ->
-                        LogBounds.end(node, stream.group(p)).thenApply(end -> end >= starts.get(p)))
+                .mapToObj(p -> bounds.end(stream.group(p)).thenApply(end -> end >= starts.get(p)))
                 .toList())
         .thenApply(reached -> !reached.contains(false));
   }

@@ -29,6 +29,7 @@ public final class StrandedGroups {
   private static final Duration ALARM_LIFE = Duration.ofSeconds(20);
 
   private final NodeContext node;
+  private final LogBounds bounds;
   private final CommittedOffsets book;
   private final Loop loop;
   private boolean looking;
@@ -36,8 +37,9 @@ public final class StrandedGroups {
   /** Found at the last look. A consumer that has just moved gets until the next to commit. */
   private Set<Alarm> suspected = Set.of();
 
-  StrandedGroups(NodeContext node, CommittedOffsets book, Loop loop) {
+  StrandedGroups(NodeContext node, LogBounds bounds, CommittedOffsets book, Loop loop) {
     this.node = node;
+    this.bounds = bounds;
     this.book = book;
     this.loop = loop;
   }
@@ -97,7 +99,7 @@ public final class StrandedGroups {
     // A partition whose leader is silent shows nothing, and hides no other.
     return Futures.all(
             stream.groups().stream()
-                .map(partition -> LogBounds.end(node, partition).exceptionally(_ -> 0L))
+                .map(partition -> bounds.end(partition).exceptionally(_ -> 0L))
                 .toList())
         .thenApply(
             ends ->

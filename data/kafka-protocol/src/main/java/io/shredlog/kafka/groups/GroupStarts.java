@@ -63,9 +63,15 @@ final class GroupStarts {
   private final EmbeddedCoordinator coordinator;
   private final CommittedOffsets book;
   private final Sources sources;
+  private final LogBounds bounds;
 
   GroupStarts(
-      NodeContext node, EmbeddedCoordinator coordinator, CommittedOffsets book, Sources sources) {
+      NodeContext node,
+      EmbeddedCoordinator coordinator,
+      CommittedOffsets book,
+      Sources sources,
+      LogBounds bounds) {
+    this.bounds = bounds;
     this.sources = sources;
     this.node = node;
     this.coordinator = coordinator;
@@ -202,10 +208,10 @@ final class GroupStarts {
   private CompletableFuture<Long> first(Asking asking, GroupPlaces places, int partition) {
     GroupId log = asking.stream.group(partition);
     if (asking.start() == Start.EARLIEST) {
-      return LogBounds.start(node, log);
+      return bounds.start(log);
     }
     return switch (places.lackIn(partition)) {
-      case REWOUND, ADDED -> LogBounds.start(node, log);
+      case REWOUND, ADDED -> bounds.start(log);
       case RESET -> endOf(asking, partition);
       case NEW, LOST -> throw Refusal.unavailable("Its positions have just changed.");
       case NONE, BEGUN, NOTED ->
@@ -222,8 +228,9 @@ final class GroupStarts {
     CompletableFuture<Long> most =
         sources.feed(asking.stream.name())
             ? CompletableFuture.completedFuture(offset)
-            : LogBounds.end(node, log);
-    return LogBounds.start(node, log)
+            : bounds.end(log);
+    return bounds
+        .start(log)
         .thenCombine(most, (start, end) -> Math.max(start, Math.min(end, offset)));
   }
 
@@ -232,7 +239,7 @@ final class GroupStarts {
     var id = new PartitionId(asking.stream.name(), partition);
     return sources
         .endOf(asking.name, id, false, false)
-        .thenCombine(LogBounds.end(node, asking.stream.group(partition)), Math::max);
+        .thenCombine(bounds.end(asking.stream.group(partition)), Math::max);
   }
 
   private CompletableFuture<?> storeIfAbsent(

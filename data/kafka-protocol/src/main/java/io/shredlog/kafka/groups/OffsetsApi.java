@@ -61,6 +61,7 @@ public final class OffsetsApi {
   private final GroupReaders readers;
   private final CommittedOffsets book;
   private final GroupAudit audit;
+  private final LogBounds bounds;
   private final GroupStarts starts;
   private final NoticeCommits notices;
   private final GroupCoordinator kafka;
@@ -78,13 +79,15 @@ public final class OffsetsApi {
       GroupGate gate,
       CommittedOffsets book,
       GroupReaders readers,
-      Sources sources) {
+      Sources sources,
+      LogBounds bounds) {
+    this.bounds = bounds;
     this.readers = readers;
     this.node = node;
     this.guard = gate.guard();
     this.book = book;
     this.audit = new GroupAudit(node);
-    this.starts = new GroupStarts(node, gate.coordinator(), book, sources);
+    this.starts = new GroupStarts(node, gate.coordinator(), book, sources, bounds);
     this.notices = new NoticeCommits(node, gate.coordinator());
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -385,7 +388,7 @@ public final class OffsetsApi {
           CompletableFuture<Long> start =
               stream == null
                   ? CompletableFuture.completedFuture(0L)
-                  : LogBounds.start(node, stream.group(0));
+                  : bounds.start(stream.group(0));
           placed.add(start.thenAccept(one::setCommittedOffset));
         }
       }
@@ -411,7 +414,8 @@ public final class OffsetsApi {
             .filter(one -> one.committedOffset() > 0)
             .map(
                 one ->
-                    LogBounds.end(node, stream.group(one.partitionIndex()))
+                    bounds
+                        .end(stream.group(one.partitionIndex()))
                         .thenAccept(end -> requireReached(one.committedOffset(), end)))
             .forEach(reached::add);
       }

@@ -14,7 +14,6 @@ import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.Restoring;
-import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
@@ -114,7 +113,7 @@ public final class EventDeletion {
     GroupId group = stream.group(asked.partition());
     CompletableFuture<Stretch> stretch =
         CompactionPause.admitTrim(node, rows)
-            .thenCompose(_ -> LogBounds.end(node, group))
+            .thenCompose(_ -> partitions.bounds().end(group))
             .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
             .thenCompose(
                 doomed -> RequestScope.confirmEmptying(List.of(group)).thenApply(_ -> doomed));

@@ -93,7 +93,7 @@ public final class BackupService {
     admin.serve(
         RestoreRoutes.COMPLETE,
         (by, _) ->
-            RestoredEnds.note(node)
+            RestoredEnds.note(node, partitions.bounds())
                 .thenCompose(_ -> gaps.destroyAll())
                 .thenCompose(_ -> takeover.complete(by))
                 .thenApply(BackupService::array));

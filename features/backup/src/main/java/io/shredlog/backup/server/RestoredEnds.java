@@ -18,22 +18,23 @@ final class RestoredEnds {
   private RestoredEnds() {}
 
   /** Does nothing once the takeover is complete. */
-  static CompletableFuture<?> note(NodeContext node) {
-    return node.metadata().latest().thenCompose(rows -> note(node, rows));
+  static CompletableFuture<?> note(NodeContext node, LogBounds bounds) {
+    return node.metadata().latest().thenCompose(rows -> note(node, bounds, rows));
   }
 
-  private static CompletableFuture<?> note(NodeContext node, Rows rows) {
+  private static CompletableFuture<?> note(NodeContext node, LogBounds bounds, Rows rows) {
     return Restoring.find(rows) == null
         ? Futures.done()
         : Futures.all(
             rows.all(StreamInfo.TABLE).stream()
                 .filter(stream -> stream.policy() != null && stream.keptBytes() > 0)
-                .map(stream -> note(node, stream))
+                .map(stream -> note(node, bounds, stream))
                 .toList());
   }
 
-  private static CompletableFuture<Void> note(NodeContext node, StreamInfo stream) {
-    return Futures.all(stream.groups().stream().map(group -> LogBounds.end(node, group)).toList())
+  private static CompletableFuture<Void> note(
+      NodeContext node, LogBounds bounds, StreamInfo stream) {
+    return Futures.all(stream.groups().stream().map(bounds::end).toList())
         .thenCompose(
             ends ->
                 node.metadata()
