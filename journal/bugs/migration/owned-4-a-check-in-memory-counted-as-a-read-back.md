@@ -10,4 +10,4 @@
 
 **Test.** `DamageWhileDownTest.andIfNoDiskHasWhatWasWrittenToIt`.
 
-**Cost.** At retirement each replica reads, at full speed, whatever the patrol has not. That begins within a second, or ten on a node with very many files.
+**Cost.** Each replica reads all its new files once more. At first it did so at retirement, which took 8 to 15 s in place of 2.5. It now [reads them early](../../reading-back-early.md).

@@ -99,21 +99,34 @@ public final class RangeFile implements AutoCloseable {
     return new StoredPage(batches, end == blocks() ? ref.to() : endOffset(end - 1));
   }
 
-  /** Reads every block back, and checks it. */
+  /** Reads every block back, and checks it. The reads are large and aligned, for the disk's sake. */
   public void checkAll() {
     try (var room = Parcel.take(Parcel.MOST_BYTES)) {
-      long position = HEADER_BYTES;
+      long position = 0;
+      ByteBuffer part = readPart(room, position).position(HEADER_BYTES);
       for (int block = 0; block < blocks(); block++) {
         var crc = new CRC32C();
-        for (long end = position + length(block); position < end; ) {
-          ByteBuffer part = room.bytes().limit((int) Math.min(Parcel.MOST_BYTES, end - position));
-          file.read(position, part);
-          position += part.limit();
-          crc.update(part.flip());
+        for (int left = length(block); left > 0; ) {
+          if (!part.hasRemaining()) {
+            position += part.limit();
+            part = readPart(room, position);
+          }
+          int count = Math.min(left, part.remaining());
+          crc.update(part.slice(part.position(), count));
+          part.position(part.position() + count);
+          left -= count;
         }
         check(block, (int) crc.getValue());
       }
     }
+  }
+
+  private ByteBuffer readPart(Parcel room, long position) {
+    require(position < ref.bytes());
+    int bytes = (int) Math.min(Parcel.MOST_BYTES, ref.bytes() - position);
+    ByteBuffer part = room.bytes().limit(bytes);
+    file.read(position, part);
+    return part.flip();
   }
 
   @Override

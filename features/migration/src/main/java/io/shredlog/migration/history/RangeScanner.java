@@ -3,10 +3,10 @@ package io.shredlog.migration.history;
 import static java.util.stream.Collectors.toSet;
 
 import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +34,7 @@ public final class RangeScanner {
   private static final Duration ALARM_AFTER = Duration.ofSeconds(20);
   private static final long USUAL_BYTES_PER_SECOND = 8 << 20;
   private static final int FETCHES_AT_ONCE = 4;
+  private static final int READS_AT_ONCE = 2;
   private static final int FILES_PER_TICK = 2000;
   private static final int MOST_TICKS_PER_ROUND = 10;
 
@@ -75,6 +76,7 @@ public final class RangeScanner {
   public void start() {
     forever(this::restock);
     forever(this::readBack);
+    forever(this::readNewFiles);
   }
 
   private void forever(Supplier<CompletableFuture<Void>> round) {
@@ -113,6 +115,18 @@ public final class RangeScanner {
             });
   }
 
+  /**
+   * Retirement waits until each file has been read from the disk, so that is done as soon as the
+   * disk has time. See journal/reading-back-early.md.
+   */
+  private CompletableFuture<Void> readNewFiles() {
+    List<Held> due =
+        held().stream()
+            .filter(held -> held.history.rangeFiles().awaitsFirstReading(held.file))
+            .toList();
+    return Repeat.forEach(loop, READS_AT_ONCE, due, held -> syncs.whenSpare(() -> check(held)));
+  }
+
   private CompletableFuture<Void> readBack() {
     List<Held> all = held();
     long totalBytes = all.stream().mapToLong(held -> held.file.bytes()).sum();
@@ -136,16 +150,20 @@ public final class RangeScanner {
         due.add(held);
       }
     }
-    return Repeat.forEach(env.threads().bulk(), due, RangeScanner::check);
+    Workers bulk = env.threads().bulk();
+    return Repeat.forEach(bulk, READS_AT_ONCE, due, held -> bulk.run(() -> check(held)));
   }
 
-  private static CompletableFuture<Void> check(Held held) {
+  /** Since it was listed, the file may have been deleted, or read in another round. */
+  private static void check(Held held) {
+    RangeFiles files = held.history.rangeFiles();
     try {
-      held.history.rangeFiles().readBack(held.file);
+      if (files.has(held.file) && !files.wasReadBackWithin(SHORTEST_PERIOD, held.file)) {
+        files.readBack(held.file);
+      }
     } catch (Refusal e) {
       LOG.warn("{} of {} is damaged or missing", held.file.fileName(), held.history.group());
     }
-    return Futures.done();
   }
 
   private List<Held> held() {
