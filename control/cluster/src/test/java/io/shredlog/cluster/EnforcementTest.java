@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.metadata.ImageCache;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.time.ClockPauseDetector;
 import io.shredlog.cluster.topology.RelayTree;
 import io.shredlog.env.NodeId;
@@ -247,6 +248,51 @@ class EnforcementTest {
 
     assertThat(site.change()).isGreaterThan(ofSeconds(5));
     assertThat(site.metadata(SILENT).isInformed()).isFalse();
+  }
+
+  @Test
+  void aSlowKeeperHoldsUpNoHandedChangeOnceMostHaveWrittenItWhole() {
+    var site = new Site(1, 5);
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    site.world
+        .network()
+        .intercept((_, to, _, _) -> to.value() == 104 ? ofMillis(400) : Duration.ZERO);
+
+    for (int change = 1; change <= 5; change++) {
+      assertThat(site.change()).isLessThan(ofMillis(150));
+    }
+
+    for (int id = 101; id <= 103; id++) {
+      SimMachine keeper = site.cluster.machine(id);
+      keeper.cutPower();
+      assertThat(keeper.disk().contents()).doesNotContainKey("metadata.changes");
+      assertThat(Site.lastIn(new ImageCache(keeper.boot(), "sim", false).image())).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void norDoesANodeThatServesNoEvents() {
+    var site = new Site(1, 5);
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    var shard =
+        new NodeInfo(
+            new NodeId(6),
+            "shard",
+            List.of(Role.KEY_SHARD),
+            "z",
+            "127.0.0.1",
+            1,
+            2,
+            3,
+            null,
+            false);
+    site.cluster.add(
+        site.world.await(site.cluster.context(1).admin().call("test", NodeRoutes.ADD, shard)));
+    site.cluster.awaitJoined();
+    site.world.runFor(ofSeconds(5));
+    site.world.network().isolate(shard.id());
+
+    assertThat(site.change()).isLessThan(ofMillis(50));
   }
 
   @Test

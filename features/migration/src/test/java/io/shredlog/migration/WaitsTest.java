@@ -37,6 +37,31 @@ class WaitsTest {
     assertEquals(1, waited);
   }
 
+  /** With 32 partitions a survey lasts 192 ms. */
+  @Test
+  void thoughOneLeaderTakesNearlyHalfOfASurveysLifeToAnswer() {
+    Quayside quayside = verified(61, 32, 60);
+    quayside
+        .world
+        .network()
+        .intercept(
+            (from, _, method, reply) ->
+                reply && from.value() == 3 && method.equals(PartitionProgress.ASK.name())
+                    ? Duration.ofMillis(80)
+                    : Duration.ZERO);
+
+    int waited = 0;
+    for (int consumer = 0; consumer < 60; consumer++) {
+      long began = quayside.world.nanos();
+      var moving = Quayside.moving("app-" + consumer);
+      quayside.world.await(
+          quayside.cluster.context(1).admin().call("tester", MigrationRoutes.CUTOVER, moving));
+      waited += quayside.world.nanos() - began >= SURVEY.toNanos() ? 1 : 0;
+      quayside.world.runFor(Duration.ofMillis(5));
+    }
+    assertEquals(1, waited);
+  }
+
   @Test
   void aSurveyThatCannotBeRenewedSoonStopsCutovers() {
     Quayside quayside = verified(62, 32, 3);

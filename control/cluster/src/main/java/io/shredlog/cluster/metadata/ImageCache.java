@@ -14,6 +14,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -225,7 +226,12 @@ public final class ImageCache {
         .disk()
         .run(
             () -> {
-              write();
+              // Those who queued behind a slow write need none of their own.
+              synchronized (files) {
+                if (!Lineage.covers(onDisk, wanted)) {
+                  write();
+                }
+              }
               if (!Lineage.covers(onDisk, wanted)) {
                 throw Refusal.unavailable("This keeper's disk is full.");
               }
@@ -249,6 +255,10 @@ public final class ImageCache {
       }
       if (mayHaveForgotten || !Lineage.covers(image, wanted)) {
         return false;
+      }
+      if (Objects.equals(appendedThrough.leader(), wanted.leader())
+          && appendedThrough.version() >= wanted.version()) {
+        return true;
       }
       if (deltas.isEmpty() || !deltaFile.takesMore()) {
         return appendedThrough.equals(image.stamp());

@@ -155,7 +155,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   }
 
   /** Does not wait for the rest once most have agreed. */
-  private static <T> CompletableFuture<Boolean> mostAgree(
+  static <T> CompletableFuture<Boolean> mostAgree(
       List<CompletableFuture<T>> answers, Predicate<T> agrees) {
     var most = new CompletableFuture<Boolean>();
     var agreeing = new AtomicInteger();

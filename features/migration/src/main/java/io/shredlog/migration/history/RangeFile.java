@@ -99,7 +99,9 @@ public final class RangeFile implements AutoCloseable {
     return new StoredPage(batches, end == blocks() ? ref.to() : endOffset(end - 1));
   }
 
-  /** Reads every block back, and checks it. The reads are large and aligned, for the disk's sake. */
+  /**
+   * Reads every block back, and checks it. The reads are large and aligned, for the disk's sake.
+   */
   public void checkAll() {
     try (var room = Parcel.take(Parcel.MOST_BYTES)) {
       long position = 0;
