@@ -19,4 +19,22 @@ A disk serves once it has a sound replica with entries. If it has only founded g
 
 A tester then showed that excluding the controller was too little, since a fresh cluster founds every group ([platters-3](bugs/raft/platters-3-starts-without-mounts.md)).
 
-**What it leaves.** A disk that serves for under a second before it is replaced has no generation yet, like an image from a run's last 2 s. Two disks can tie if the second served while no witness of the first answered. The one that a witness heard first then wins there, which can cost a catch-up and never an event.
+## Group by group
+
+An empty disk that joins one group replaced the real one in all, even in those that had lost their majority by that very start ([platters-2](bugs/raft/platters-3-starts-without-mounts.md)).
+
+| option | verdict |
+|---|---|
+| Take a generation only once every replica is sound | One stuck group would bring anvils-2 back for all the others. |
+| Count in no group until all have leaders | Safe, but one lost group would leave every other on the node a replica short. |
+| Have a sound voter say whether the new disk ever counted | It may have joined later itself, so readmissions would have to be entries in the log. |
+| Report the groups in which the disk has served | Thousands of names a second from every node, for good. |
+| **Report the leaderless groups in which it has never counted** | Chosen. The list is nearly always empty, and a name that is missing costs only a recovery. |
+
+The replaced disk is still old, and its replicas behind. One that is spared only votes as an unproven one, as under 0.6.0, and that is never saved.
+
+**Wrong guesses.** "Has never met a leader" spared nothing in the simulator, where the empty disk heard the last heartbeats of a leader that had lost its majority. And a list that witnesses hold can go stale behind a cut, so the new disk joins a group only once they have heard it withdrawn.
+
+A recovery is still needed if the empty folder was started twice, or if two in turn have served.
+
+**What generations leave.** A disk that serves for under a second before it is replaced has no generation yet, like an image from a run's last 2 s. Two disks can tie if the second served while no witness of the first answered. The one that a witness heard first then wins there, which can cost a catch-up and never an event.

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.shredlog.env.FoundingId;
 import io.shredlog.env.Frame;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -31,6 +32,7 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   private final Function<Method.Lane, EventLoop> threads;
   private @Nullable NodeId caller;
   private @Nullable Release release;
+  private @Nullable FoundingId founding;
   private boolean refused;
   private boolean carriesSignals;
   private volatile boolean signDue;
@@ -99,9 +101,14 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     if (release == null) {
       release = Objects.requireNonNullElse(ReleaseGate.namedBy(frame), Release.V0_1);
     }
+    FoundingId named = FoundingFrame.namedBy(frame);
+    if (named != null) {
+      founding = named;
+      return;
+    }
     Refusal refusal = identity.releases().refusal(from, release, frame);
     if (refusal == null) {
-      endpoint.received(from, frame, answer -> answer(channel, answer));
+      endpoint.received(from, founding, frame, answer -> answer(channel, answer));
       return;
     }
     if (!refused) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Codec;
+import io.shredlog.env.DiskId;
+import io.shredlog.env.FoundingId;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.NodeMemory;
@@ -133,6 +135,25 @@ class PeerNetworkTest {
 
     assertThat(handled).hasValue(10);
     assertThat(reported).containsOnly(SERVER);
+  }
+
+  @Test
+  void anotherFoundingOfTheClusterIsTurnedAwayOnAnOpenConnectionToo() {
+    var one = new DiskId("one");
+    var two = new DiskId("two");
+    networks.getFirst().rpc().belongTo(new FoundingId("quayside", List.of(one, two)));
+    PeerNetwork client = network(2, "secret");
+    echo(client, SERVER, new byte[1]);
+    client.rpc().belongTo(new FoundingId("quayside", List.of(DiskId.NONE, two)));
+    echo(client, SERVER, new byte[1]);
+    client.rpc().belongTo(new FoundingId("drill", List.of(two, one)));
+    echo(client, SERVER, new byte[1]);
+
+    client.rpc().belongTo(new FoundingId("quayside", List.of(two, one)));
+
+    assertThatThrownBy(() -> echo(client, SERVER, new byte[1]))
+        .hasMessageContaining("founded twice");
+    assertThat(handled).hasValue(3);
   }
 
   @Test

@@ -40,6 +40,9 @@ public interface Rpc {
     return false;
   }
 
+  /** From now on, whatever comes from another founding of the same cluster is refused. */
+  default void belongTo(FoundingId founding) {}
+
   /** Starts answering a method on this node. */
   <Q, R> void serve(Method<Q, R> method, Handler<Q, R> handler);
 }

@@ -89,6 +89,14 @@ public interface StateMachine<R> {
     return grownBytes >= Math.max(lastBytes, snapshotEveryBytes());
   }
 
+  /**
+   * If the group is known to have had a log, how many recoveries a term must count to be later than
+   * all of it. Empty replicas begin another only in such a term, so the two never pass for one.
+   */
+  default long recoveriesToBeginAgain() {
+    return 0;
+  }
+
   /** Whether a candidate without a sound majority asks for {@link #successions} too. */
   default boolean leavesSuccessions() {
     return false;

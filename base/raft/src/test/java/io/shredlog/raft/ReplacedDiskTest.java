@@ -200,6 +200,58 @@ class ReplacedDiskTest {
   }
 
   @Test
+  void disksAreNotReplacedInAGroupThatHadNoLeaderMeanwhile() {
+    runOnEmptyFolders(2, 3);
+
+    List.of(2, 3).forEach(this::putBack);
+
+    group.commit("new");
+    group.awaitLines(3, "old", "new");
+    assertThat(group.host(3).rollback()).isPresent();
+  }
+
+  @Test
+  void butImagesOfThemAre() {
+    Map<Integer, SimDisk> images = new TreeMap<>();
+    List.of(2, 3).forEach(node -> images.put(node, group.machine(node).disk().copy()));
+    group.runSeconds(3);
+    runOnEmptyFolders(2, 3);
+
+    images.forEach((node, image) -> group.restartOn(node, image, Origin.FOUNDER));
+
+    expectNoLeader();
+  }
+
+  @Test
+  void andSoAreDisksThatAnotherHadReplacedBefore() {
+    List.of(2, 3).forEach(this::replace);
+    runOnEmptyFolders(2, 3);
+
+    List.of(2, 3).forEach(this::putBack);
+
+    expectNoLeader();
+  }
+
+  @Test
+  void aNewDiskFollowsNoLeaderUntilTheWitnessesKnow() {
+    runOnEmptyFolders(2, 3);
+    group.world.network().cut(new NodeId(3), new NodeId(TestGroup.WITNESS));
+    putBack(2);
+    group.commit("new");
+    group.runSeconds(10);
+    assertThat(group.replica(3).status().standing()).isEqualTo(Standing.BEHIND);
+
+    group.world.network().heal();
+    group.awaitSound(3);
+    commitAndStop();
+    putBack(3);
+    group.restartOn(2, new SimDisk(), Origin.JOINER);
+    group.start(1, Origin.FOUNDER);
+
+    expectNoLeader();
+  }
+
+  @Test
   void anotherClustersNodeOfTheSameNumberReplacesNothing() {
     SimDisk own = group.machine(1).disk();
     group.cluster = "heir";
@@ -227,6 +279,22 @@ class ReplacedDiskTest {
     group.restartOn(node, new SimDisk(), Origin.JOINER);
     group.awaitSound(node);
     group.runSeconds(3);
+  }
+
+  /** The new disks take generations, by joining another group. */
+  private void runOnEmptyFolders(int... nodes) {
+    IntStream.of(nodes).forEach(node -> group.machine(node).kill());
+    for (int node : nodes) {
+      first.putIfAbsent(node, group.machine(node).disk());
+      group.restartOn(node, new SimDisk(), Origin.JOINER);
+      var other = new GroupId("other-" + node);
+      var founders = List.of(new NodeId(1), new NodeId(TestGroup.WITNESS), new NodeId(node));
+      for (int host : List.of(1, TestGroup.WITNESS, node)) {
+        group.host(host).open(GroupSpec.of(other, founders, host != node, new Journal()));
+      }
+    }
+    group.runSeconds(10);
+    assertThat(group.leader()).isEmpty();
   }
 
   private void startOnEmptyFolders() {

@@ -105,6 +105,7 @@ public final class ClusterMember {
     boolean adopted = setup.self().has(Role.KEEPER) && !settings.borrowedKeepers().isEmpty();
     new FolderOwner(env.self(), settings.clusterId()).claim(env.disk(), adopted);
     var cache = new ImageCache(env, settings.clusterId(), adopted);
+    Founding.keepApart(env.rpc(), settings, cache.image());
     var keepers = new KeeperDirectory(env, settings, cache::image);
     if (setup.self().has(Role.KEEPER)) {
       keepers.heirs().answer();
@@ -124,6 +125,7 @@ public final class ClusterMember {
     this.storedAtStart = groups.stored();
     this.leaders = new LeaderFinder(env, groups, settings, cache, keepers);
     this.metadata = new MetadataClient(env, setup.self(), settings, cache, leaders, groups);
+    metadata.watch(loop, image -> Founding.keepApart(env.rpc(), settings, image));
     Releases.answer(env.rpc());
     StartingNodes.answer(
         env.rpc(), () -> !Enrolment.complete(cache.image(), env.self(), groups.diskId()));

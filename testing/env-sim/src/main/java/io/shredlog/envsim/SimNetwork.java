@@ -1,5 +1,6 @@
 package io.shredlog.envsim;
 
+import io.shredlog.env.FoundingId;
 import io.shredlog.env.Frame;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -212,6 +213,7 @@ public final class SimNetwork {
       due = Math.max(due, lastArrival.getOrDefault(wire, due)) + sending;
     }
     long arrival = lastArrival.merge(wire, due, Math::max) + held.toNanos();
+    FoundingId founding = reply ? null : sender.endpoint().founding();
     // A repeated request is answered once: a refusal of the copy must not pass for the outcome.
     var answered = new boolean[1];
     for (int copies = remote && chance(repeats) ? 2 : 1; copies > 0; copies--) {
@@ -229,6 +231,7 @@ public final class SimNetwork {
                 .endpoint()
                 .received(
                     link.from(),
+                    founding,
                     copy,
                     answer -> {
                       if (first) {

@@ -33,8 +33,8 @@ public interface Effects {
   boolean mayCampaign(long waitedNanos, boolean again);
 
   /**
-   * If this is a founder whose disk has gone back since the founding, how many recoveries a term
-   * must count to be later than any that the disk has forgotten. Otherwise 0.
+   * If this is a founder whose disk may have forgotten the whole group, how many recoveries a term
+   * must count to be later than any that it has forgotten. Otherwise 0.
    */
   long recoveriesIfForgotten();
 

@@ -169,6 +169,11 @@ public final class RaftCore {
     }
   }
 
+  /** Whether the disk is old only for having been replaced, and not in this group. */
+  public void spared(boolean spared) {
+    voteState.spared(spared);
+  }
+
   /** Whether no leader has been heard for a good part of the time after which it would vote. */
   public boolean maySoonVote() {
     return !(role instanceof Leader) && loyalUntilNanos - context.now() < Timing.NOTICE_NANOS;

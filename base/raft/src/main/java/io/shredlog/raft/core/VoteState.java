@@ -22,6 +22,7 @@ final class VoteState {
   private boolean witnessed;
   private boolean readmitted;
   private boolean caughtUp;
+  private boolean spared;
   private Set<NodeId> longDead = Set.of();
   private boolean torn;
 
@@ -58,6 +59,9 @@ final class VoteState {
 
   /** The same, to itself as a candidate. */
   Message.Sender ownVote() {
+    if (spared && record.standing() == Standing.BEHIND) {
+      return new Message.Sender(life, Standing.UNPROVEN);
+    }
     return torn && record.standing() == Standing.UNPROVEN
         ? new Message.Sender(life, Standing.TORN)
         : sender();
@@ -104,6 +108,11 @@ final class VoteState {
       Standing unsound = blank ? Standing.UNPROVEN : Standing.BEHIND;
       change(record.withStanding(readmitted ? Standing.SOUND : unsound, diskEra));
     }
+  }
+
+  /** It then votes as an unproven replica. That is never saved, since a witness may deny it. */
+  void spared(boolean now) {
+    spared = now;
   }
 
   void knownWhole() {

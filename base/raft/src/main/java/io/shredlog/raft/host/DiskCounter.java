@@ -64,6 +64,9 @@ final class DiskCounter {
 
   private final String cluster;
   private final Supplier<ServingDisks.Service> service;
+  private final Supplier<List<String>> leaderless;
+  private final UnservedGroups unserved = new UnservedGroups();
+  private final SparedGroups spared = new SparedGroups();
   private final BooleanSupplier switched;
   private final DiskId id;
   private final long eraAtBoot;
@@ -73,6 +76,7 @@ final class DiskCounter {
   private final Supplier<CommitPeers> commitPeers;
   private final CommitPeers lastRun;
   private final long partitionEraAtBoot;
+  private final boolean refutedAtBoot;
   private final long bootNanos;
   private final Testimony testimony;
   private final Set<NodeId> asking = new HashSet<>();
@@ -118,6 +122,7 @@ final class DiskCounter {
       Predicate<NodeId> outsiders,
       Supplier<CommitPeers> commitPeers,
       Supplier<ServingDisks.Service> service,
+      Supplier<List<String>> leaderless,
       BooleanSupplier switched) {
     this.switched = switched;
     this.cluster = cluster;
@@ -142,6 +147,8 @@ final class DiskCounter {
       files.save(stored);
     }
     idFiles.save(id);
+    // Nothing on the disk says where an earlier run has counted.
+    this.leaderless = known.isEmpty() ? leaderless : List::of;
     bootNanos = env.clock().nanos();
     eraAtBoot = stored.era();
     partitionEraAtBoot = stored.eraOfPartitions();
@@ -159,6 +166,7 @@ final class DiskCounter {
     stored = stored.started(!judged, run.id());
     screened = outsideWitnesses().isEmpty();
     refuted = stored.refuted();
+    refutedAtBoot = refuted;
     if (judged) {
       era.complete(eraAtBoot);
       settlePartitions();
@@ -234,6 +242,18 @@ final class DiskCounter {
       return Standing.SOUND;
     }
     return ofPartitions || disprovedByInsider ? Standing.BEHIND : Standing.UNPROVEN;
+  }
+
+  /** See {@link UnservedGroups}. */
+  boolean mayServe(String group) {
+    return !unserved.mayBeBelievedOf(group);
+  }
+
+  /** Whether a replica that was sound in that era is still whole, though the disk was replaced. */
+  boolean spares(String group, boolean ofPartitions, long soundInEra) {
+    return spared.include(group)
+        && !refutedAtBoot
+        && soundInEra == (ofPartitions ? partitionEraAtBoot : eraAtBoot);
   }
 
   /** Gives the witnesses a chance to stop a process that has gone back in time, before it votes. */
@@ -377,6 +397,7 @@ final class DiskCounter {
   }
 
   private void report() {
+    unserved.set(stored.generation() > ServingDisks.FOUNDING ? leaderless.get() : List.of());
     List<NodeId> witnesses = witnesses();
     var replies = witnesses.stream().map(this::tell).toList();
     reportedNanos = env.clock().nanos();
@@ -432,9 +453,16 @@ final class DiskCounter {
             env.clock().epochMillis(),
             shownOld,
             cluster,
-            stored.generation());
+            stored.generation(),
+            unserved.tell(node, witnesses()));
     var reply = env.rpc().call(node, Witness.REPORT, report, PERIOD);
-    loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
+    loop.when(
+        reply,
+        answer -> {
+          unserved.heard(node, report.unserved(), witnesses());
+          heard(node, answer);
+        },
+        _ -> asking.remove(node));
     return reply;
   }
 
@@ -454,9 +482,13 @@ final class DiskCounter {
     boolean overtaken = !judged && answer.trustedCount() > stored.trustedCount();
     StoredCount doubted = judged ? atVerdict : stored;
     if (doubted != null && doubted.lacks(answer.earlierRun(), answer.earlierCount())) {
-      recordRollback(node, Math.max(answer.trustedCount(), answer.earlierCount()));
-    } else if (answer.earlierCount() > run.foundCount() || overtaken || answer.replaced()) {
-      recordRollback(node, answer.trustedCount());
+      recordRollback(node, Math.max(answer.trustedCount(), answer.earlierCount()), List.of());
+    } else if (answer.earlierCount() > run.foundCount() || overtaken) {
+      recordRollback(node, answer.trustedCount(), List.of());
+    } else if (answer.replaced()) {
+      // A witness that has forgotten this disk can't tell it from an image of it.
+      boolean remembers = answer.earlierCount() > 0;
+      recordRollback(node, answer.trustedCount(), remembers ? answer.spared() : List.of());
     }
     if (answer.earlierCount() >= stored.count()) {
       write(old -> old.atLeast(answer.earlierCount() + 1));
@@ -473,7 +505,8 @@ final class DiskCounter {
 
   // Nodes that were all restored together are old to outsiders alone. Their partitions wait for an
   // operator, who needs the other groups: those stay in doubt, and elect unanimously.
-  private void recordRollback(NodeId node, long laterCount) {
+  private void recordRollback(NodeId node, long laterCount, List<String> exceptIn) {
+    spared.hear(node, exceptIn, witnesses(), outsideWitnesses());
     if (!shownOld) {
       LOG.warn("This data folder is an old copy.");
       disproved = judged;

@@ -15,6 +15,7 @@ import io.shredlog.raft.core.SnapshotPoint;
 import io.shredlog.raft.core.VoteRecord;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +38,18 @@ final class GroupFiles {
 
   record Changes(List<MembershipChange> changes) {}
 
-  /** What a replica starts from. The snapshot's index is 0 if there is none. */
-  record Found(VoteRecord vote, List<MembershipChange> changes, SnapshotPoint snapshot) {}
+  /**
+   * What a replica starts from. The snapshot's index is 0 if there is none.
+   *
+   * @param isNew whether this disk has never had one of the group
+   * @param soundInEra if it was left sound and its files are whole, the disk's era then
+   */
+  record Found(
+      VoteRecord vote,
+      List<MembershipChange> changes,
+      SnapshotPoint snapshot,
+      boolean isNew,
+      OptionalLong soundInEra) {}
 
   private final Disk disk;
   private final SharedVotes shared;
@@ -161,7 +172,15 @@ final class GroupFiles {
     if (disk.exists(id.folder())) {
       disk.syncFolder(id.folder());
     }
+    boolean isNew = !disk.exists(held());
     VoteRecord vote = loadVote(spec, log, diskEra);
+    OptionalLong soundInEra =
+        vote.standing() == Standing.SOUND
+                && log.lastIndex() > 0
+                && !log.endsInDamage()
+                && !log.endsInDoubt()
+            ? OptionalLong.of(vote.diskEra())
+            : OptionalLong.empty();
     // The node may have stopped between finding that its disk was old and telling this replica.
     if (vote.diskEra() != diskEra && vote.standing() != Standing.CONTRADICTED) {
       vote = vote.withStanding(Standing.BEHIND, diskEra);
@@ -183,7 +202,7 @@ final class GroupFiles {
         }
         log.truncateFrom(log.lastIndex() + 1);
         members = new Changes(List.copyOf(changes));
-        return new Found(vote, changes, snapshot);
+        return new Found(vote, changes, snapshot, isNew, soundInEra);
       } catch (DamagedException damage) {
         requirePeers(damage);
         LOG.warn("{} Group {} will be copied afresh from its leader.", damage.getMessage(), id);
@@ -198,7 +217,7 @@ final class GroupFiles {
     disk.syncFolder(id.folder());
     disk.delete(path("void"));
     disk.syncFolder(id.folder());
-    return new Found(vote, List.of(), none);
+    return new Found(vote, List.of(), none, false, OptionalLong.empty());
   }
 
   private VoteRecord loadVote(GroupSpec<?> spec, LogStore log, long diskEra) {

@@ -56,6 +56,9 @@ final class HostedReplica<R> implements Replica<R> {
   /** Proposals wait during a handover, so one that fails is not tried again at once. */
   private static final long HAND_OVER_EVERY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A replica of a group that has a leader hears from it well within this time. */
+  private static final long LEADER_DUE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Env env;
   private final HostResources resources;
   private final DiskCounter counter;
@@ -78,6 +81,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final Upkeep upkeep;
   private final ReplacedEntries replaced;
   private final PlacedHosts placed;
+  private final OptionalLong soundInEra;
   private final boolean endedInDoubt;
   private final boolean begunAfterDisproof;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -91,6 +95,8 @@ final class HostedReplica<R> implements Replica<R> {
   private boolean cleared;
   private boolean appendQueued;
   private long handOverAtNanos = Long.MIN_VALUE;
+  private volatile boolean neverCounted;
+  private volatile long leaderHeardNanos;
   private volatile ReplicaStatus status;
   private volatile long leaseEndNanos = Long.MIN_VALUE;
 
@@ -116,6 +122,9 @@ final class HostedReplica<R> implements Replica<R> {
     var effects = new World();
     endedInDoubt = store.endsInDoubt();
     GroupFiles.Found found = files.load(spec, store, counter.presumedEra(oneOfMany));
+    soundInEra = found.soundInEra();
+    neverCounted = found.isNew();
+    leaderHeardNanos = env.clock().nanos();
     log = new RaftLog(store, effects, found.snapshot(), found.changes(), resources.memory());
     begunAfterDisproof = log.lastIndex() == 0 && counter.standingLeft(true) != Standing.SOUND;
     var random = new SplittableRandom(env.entropy().nextLong());
@@ -186,6 +195,11 @@ final class HostedReplica<R> implements Replica<R> {
     };
   }
 
+  /** Whether it has never counted on this disk, and has no leader to catch up with. */
+  boolean isUnserved() {
+    return neverCounted && env.clock().nanos() - leaderHeardNanos > LEADER_DUE_NANOS;
+  }
+
   Upkeep upkeep() {
     return upkeep;
   }
@@ -202,12 +216,22 @@ final class HostedReplica<R> implements Replica<R> {
 
   /** Called on the loop. */
   void receive(NodeId from, Message message) {
-    if (started
-        && !superseded
-        && isKnownToRun()
-        && (!(message instanceof Message.VoteRequest) || mayVote())) {
+    if (started && !superseded && isKnownToRun() && mayHear(message)) {
       executor.run(() -> core.receive(from, message));
     }
+  }
+
+  private boolean mayHear(Message message) {
+    if (message instanceof Message.VoteRequest) {
+      return mayVote();
+    }
+    if (message instanceof Message.VoteReply) {
+      return true;
+    }
+    if (neverCounted) {
+      leaderHeardNanos = env.clock().nanos();
+    }
+    return counter.mayServe(id().name());
   }
 
   /** Called on the loop. */
@@ -484,6 +508,8 @@ final class HostedReplica<R> implements Replica<R> {
     if (eraKnown && most != Standing.SOUND && !begunAfterDisproof) {
       core.disproved(most);
     }
+    core.spared(
+        soundInEra.isPresent() && counter.spares(id().name(), oneOfMany, soundInEra.getAsLong()));
     if (core.maySoonVote()) {
       counter.reportAgain();
     }
@@ -574,6 +600,9 @@ final class HostedReplica<R> implements Replica<R> {
       if (core.term() > 1 && !status.leading()) {
         LOG.info("This node now leads {}, in term {}.", id(), core.term());
       }
+    }
+    if (neverCounted && core.standing() != Standing.BEHIND) {
+      neverCounted = false;
     }
     status =
         new ReplicaStatus(
@@ -696,7 +725,7 @@ final class HostedReplica<R> implements Replica<R> {
     public boolean mayCampaign(long waitedNanos, boolean again) {
       return !superseded
           && mayVote()
-          && (waitedNanos >= GIVE_WAY_NANOS || !givesWay())
+          && (waitedNanos >= GIVE_WAY_NANOS || (!givesWay() && counter.mayServe(id().name())))
           && takesTurn(again);
     }
 
@@ -704,7 +733,7 @@ final class HostedReplica<R> implements Replica<R> {
     public long recoveriesIfForgotten() {
       return foundingEra.isPresent() && foundingEra.getAsLong() != counter.presumedEra(true)
           ? Math.max(1, counter.rollbacks())
-          : 0;
+          : machine.recoveriesToBeginAgain();
     }
 
     @Override

@@ -94,6 +94,11 @@ public final class ReplicaHost implements GroupHost {
                     .map(HostedReplica::service)
                     .max(Comparator.naturalOrder())
                     .orElse(ServingDisks.Service.NONE),
+            () ->
+                replicas.values().stream()
+                    .filter(HostedReplica::isUnserved)
+                    .map(replica -> replica.id().name())
+                    .toList(),
             switched);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);

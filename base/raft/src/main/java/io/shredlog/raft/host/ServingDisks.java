@@ -3,7 +3,9 @@ package io.shredlog.raft.host;
 import io.shredlog.env.DiskId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Which disk each node has most lately served from, as one witness knows. A count can't show that a
@@ -12,7 +14,8 @@ import java.util.Optional;
  * <p>A disk <i>serves</i> once it has a sound replica. If it has caught up with a group that went
  * before it, it takes a generation above that of any other of its node's disks that a witness
  * names. So even a witness that never heard the earlier disk can tell which is the later. Founding
- * groups replaces nothing, since nodes that start without their mounts found them afresh.
+ * groups replaces nothing, since nodes that start without their mounts found them afresh. Nor is a
+ * disk replaced in the {@link SparedGroups}.
  */
 final class ServingDisks {
   /**
@@ -31,8 +34,16 @@ final class ServingDisks {
     JOINED
   }
 
-  /** After a takeover, the keepers hear two clusters whose nodes have the same numbers. */
-  record Serving(String cluster, int node, DiskId disk, long generation) {}
+  /**
+   * After a takeover, the keepers hear two clusters whose nodes have the same numbers.
+   *
+   * @param unserved groups in which the disk has never counted, as of its latest report
+   */
+  record Serving(String cluster, int node, DiskId disk, long generation, List<String> unserved) {
+    Serving {
+      unserved = Objects.requireNonNullElse(unserved, List.of());
+    }
+  }
 
   private final List<Serving> all = new ArrayList<>();
 
@@ -44,15 +55,31 @@ final class ServingDisks {
     return List.copyOf(all);
   }
 
-  /** Gives whether the report has changed anything. */
-  boolean hear(int node, Witness.Report report) {
-    Optional<Serving> known = find(node, report);
+  /**
+   * Gives whether the report has changed anything.
+   *
+   * @param isLatest whether its count is the highest yet. If not, it can't add unserved groups.
+   */
+  boolean hear(int node, Witness.Report report, boolean isLatest) {
+    Serving known = find(node, report).orElse(null);
+    boolean isKnown =
+        known != null
+            && known.disk.equals(report.disk())
+            && known.generation == report.generation();
     if (report.cluster() == null
-        || report.generation() <= known.map(Serving::generation).orElse(0L)) {
+        || (!isKnown && report.generation() <= (known == null ? 0 : known.generation))) {
       return false;
     }
-    known.ifPresent(all::remove);
-    return all.add(new Serving(report.cluster(), node, report.disk(), report.generation()));
+    List<String> unserved = report.unserved();
+    if (known != null && isKnown && !isLatest) {
+      unserved = known.unserved.stream().filter(Set.copyOf(unserved)::contains).toList();
+    }
+    var now = new Serving(report.cluster(), node, report.disk(), report.generation(), unserved);
+    if (now.equals(known)) {
+      return false;
+    }
+    all.remove(known);
+    return all.add(now);
   }
 
   boolean includes(DiskId disk) {
@@ -71,6 +98,15 @@ final class ServingDisks {
   boolean showsReplaced(int node, Witness.Report report) {
     return !report.run().foundUnused()
         && rivalOf(node, report) >= Math.max(FOUNDING + 1, report.generation());
+  }
+
+  /** The groups in which it has not been replaced. A disk in between may have served in any. */
+  List<String> spared(int node, Witness.Report report) {
+    return find(node, report)
+        .filter(one -> !one.disk.equals(report.disk()))
+        .filter(one -> report.generation() >= FOUNDING && one.generation == report.generation() + 1)
+        .map(Serving::unserved)
+        .orElse(List.of());
   }
 
   private Optional<Serving> find(int node, Witness.Report report) {

@@ -95,6 +95,7 @@ final class Witness {
    *     0.5.0
    * @param cluster null before release 0.7.0
    * @param generation see {@link ServingDisks}
+   * @param unserved groups in which the disk has never counted; not all of them need be named
    */
   record Report(
       DiskId disk,
@@ -105,7 +106,13 @@ final class Witness {
       long epochMillis,
       boolean shownOld,
       @Nullable String cluster,
-      long generation) {}
+      long generation,
+      List<String> unserved) {
+    /** Release 0.6.0 sends no list. */
+    Report {
+      unserved = Objects.requireNonNullElse(unserved, List.of());
+    }
+  }
 
   /**
    * What a witness can say of a run's disk.
@@ -120,6 +127,7 @@ final class Witness {
    * @param earlierRun the run that reported the earlier count, or 0 if that is not known
    * @param rival see {@link ServingDisks#rivalOf}; 0 before release 0.7.0
    * @param replaced see {@link ServingDisks#showsReplaced}
+   * @param spared see {@link ServingDisks#spared}
    */
   record Answer(
       long earlierCount,
@@ -131,7 +139,13 @@ final class Witness {
       long runCount,
       long earlierRun,
       long rival,
-      boolean replaced) {
+      boolean replaced,
+      List<String> spared) {
+    /** Release 0.6.0 sends no list. */
+    Answer {
+      spared = Objects.requireNonNullElse(spared, List.of());
+    }
+
     Answer(
         long earlierCount,
         long trustedCount,
@@ -139,7 +153,7 @@ final class Witness {
         boolean vouches,
         @Nullable Roll silence,
         @Nullable Roll cut) {
-      this(earlierCount, trustedCount, rollbacks, vouches, silence, cut, 0, 0, 0, false);
+      this(earlierCount, trustedCount, rollbacks, vouches, silence, cut, 0, 0, 0, false, List.of());
     }
 
     Answer withRuns(long count, long earlier) {
@@ -153,10 +167,11 @@ final class Witness {
           count,
           earlier,
           rival,
-          replaced);
+          replaced,
+          spared);
     }
 
-    Answer withRival(long generation, boolean hasReplacedIt) {
+    Answer withRival(long generation, boolean hasReplacedIt, List<String> exceptIn) {
       return new Answer(
           earlierCount,
           trustedCount,
@@ -167,7 +182,8 @@ final class Witness {
           runCount,
           earlierRun,
           generation,
-          hasReplacedIt);
+          hasReplacedIt,
+          exceptIn);
     }
   }
 
@@ -268,12 +284,14 @@ final class Witness {
           boolean isNews = lastHeard(from.value(), report.disk()).run() != run;
           boolean isFoundOld =
               showsOldDisk(from.value(), report) && meet(new Rollback(from, report.disk(), run));
-          changed |= serving.hear(from.value(), report);
+          boolean isLatest = report.count() > lastHeard(from.value(), report.disk()).count();
+          changed |= serving.hear(from.value(), report, isLatest);
           Answer answer =
               answer(from.value(), report)
                   .withRival(
                       serving.rivalOf(from.value(), report),
-                      serving.showsReplaced(from.value(), report));
+                      serving.showsReplaced(from.value(), report),
+                      serving.spared(from.value(), report));
           Heard known = lastHeard(from.value(), report.disk());
           if (known.run() != run) {
             return (isFoundOld ? save() : Futures.done())

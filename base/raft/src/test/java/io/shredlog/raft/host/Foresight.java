@@ -38,6 +38,7 @@ public final class Foresight {
             now.epochMillis() + 60_000,
             false,
             now.cluster(),
-            now.generation()));
+            now.generation(),
+            now.unserved()));
   }
 }

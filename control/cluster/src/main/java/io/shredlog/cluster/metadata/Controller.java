@@ -68,6 +68,7 @@ final class Controller {
     this.loop = env.threads().raftLoop();
     this.machine =
         new MetadataMachine(
+            client::image,
             new MetadataMachine.Listener() {
               @Override
               public void changed() {

@@ -1,16 +1,19 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.metadata.StoredImage.Whole;
 import io.shredlog.cluster.metadata.StoredImage.WholeTable;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.core.Terms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,13 +33,16 @@ final class MetadataMachine implements StateMachine<Boolean> {
   /** Begins the names under which a snapshot has the tables of an unfinished restart. */
   private static final String STAGED = "restart:";
 
+  private final Supplier<Image> known;
   private final Listener listener;
   private final ImageHistory chronicle = new ImageHistory();
 
   /** The pieces of a restart so far. One leader proposes them in turn, and no other meanwhile. */
   private final List<WholeTable> staged = new ArrayList<>();
 
-  MetadataMachine(Listener listener) {
+  /** {@code known} gives this node's copy of the metadata. */
+  MetadataMachine(Supplier<Image> known, Listener listener) {
+    this.known = known;
     this.listener = listener;
   }
 
@@ -114,6 +120,13 @@ final class MetadataMachine implements StateMachine<Boolean> {
   @Override
   public void becameFollower() {
     listener.leading(0);
+  }
+
+  /** Founders on empty folders have asked the keepers for the metadata before they can win. */
+  @Override
+  public long recoveriesToBeginAgain() {
+    long version = known.get().version();
+    return version == 0 ? 0 : Terms.recoveries(version) + 1;
   }
 
   @Override

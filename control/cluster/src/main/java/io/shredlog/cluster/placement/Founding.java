@@ -12,8 +12,10 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.topology.HomeZone;
+import io.shredlog.env.FoundingId;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +49,18 @@ public final class Founding {
   /** Whether the first groups have been placed. */
   public static boolean isOver(Rows rows) {
     return Placement.find(rows, GroupKind.CONTROLLER.group(0)) != null;
+  }
+
+  /**
+   * Keeps this node apart from any other founding, once these rows show its own. Every founder must
+   * enrol for a second one, so a cluster whose first keepers have left can have none. One that
+   * began with borrowed keepers takes its metadata back from them.
+   */
+  public static void keepApart(Rpc rpc, ClusterSettings settings, Rows rows) {
+    Placement ledger = Placement.find(rows, GroupKind.LEDGER.group(0));
+    if (ledger != null && settings.borrowedKeepers().isEmpty()) {
+      rpc.belongTo(new FoundingId(settings.clusterId(), ledger.foundingDisks()));
+    }
   }
 
   private static boolean isDue(Rows rows) {
