@@ -1,10 +1,15 @@
 package io.shredlog.backup;
 
 import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.backup.api.KeyRecoveryRoutes.SURVEY;
+import static io.shredlog.env.Nothing.NOTHING;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.backup.client.AdminCalls;
+import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Identity;
@@ -17,6 +22,7 @@ import io.shredlog.sealing.ids.PersonId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +154,43 @@ class DeposedKeyShardTest {
     site.beginKeyRecovery(null).complete();
 
     assertThat(site.open(kept).stream().map(Site::nameIn)).endsWith(nameOf(inFlight), "null");
+  }
+
+  @Test
+  void replicasThatWereOnlyOutOfTheRecoverysReachSealNothingUnderAKeyThatItGaveUp() {
+    settle(Site.withOwnController(1).withStream(POLICY));
+    site.world.network().isolate(new NodeId(survivor));
+    site.sleep(Duration.ofSeconds(10));
+    site.visit(inFlight);
+    site.world.network().heal();
+    List<NodeId> away = others.stream().map(NodeId::new).toList();
+    site.world.network().partition(away, List.of(new NodeId(survivor), new NodeId(4)));
+    site.sleep(Duration.ofSeconds(10));
+
+    var job = new KeyRecoveryJob(on(survivor), site, on(survivor).call(SURVEY, NOTHING));
+    others.forEach(node -> keyAt(node, inFlight));
+    assertThat(keyAt(survivor, people.getFirst())).isTrue();
+    job.complete();
+
+    assertThat(others).noneMatch(node -> keyAt(node, inFlight));
+  }
+
+  private AdminCalls on(int node) {
+    return new AdminCalls() {
+      @Override
+      public <Q, R> R call(Route<Q, R> route, Q request) {
+        return site.world.await(site.cluster.context(node).admin().call("admin", route, request));
+      }
+    };
+  }
+
+  /** Whether that node would seal for the person now. */
+  private boolean keyAt(int node, String person) {
+    var batch = new KeyBatch();
+    batch.add(idOf(person));
+    var resolved = site.services(node).keys().resolve(batch, Keys.Need.CREATE, Keys.Urgency.LIVE);
+    site.sleep(Duration.ofSeconds(2));
+    return resolved.state() == Future.State.SUCCESS;
   }
 
   private void askSurvivorForKey() {

@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a takeover keeps of the old cluster's last state, and of what was tried on its drill. */
 class SuccessionTest {
@@ -228,6 +229,24 @@ class SuccessionTest {
     heir.writeOff("backup-").eraseAndSeeHeld("ada");
 
     heir.writeOff("source-1").awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  /** The heir can't repeat what cleared them: it has no login for the registry or the source. */
+  @ParameterizedTest
+  @ValueSource(strings = {PlaintextCopy.FOLLOWED_REGISTRY, PlaintextCopy.IMPORT_SOURCE})
+  void aCopyThatTheBackupListedHoldsErasuresUpUntilItIsWrittenOff(String kind) {
+    owner.edit(PlaintextCopy.of("listed", kind, "events", null)::listIn);
+    Site heir = drill();
+    owner.edit(tx -> PlaintextCopy.remove(tx, "listed"));
+    owner.world.await(owner.node().metadata().awaitSavedByKeepers());
+    owner.loseLogNodes();
+
+    heir.restoreAndTakeOver(store).writeOffOldDisks();
+    heir.world.await(heir.node().streams().delete(Site.STREAM));
+    heir.writeOff("backup-").eraseAndSeeHeld("ada");
+    heir.eventually("it is named", () -> heir.hasAlarm("erasure-blocked"));
+
+    heir.writeOff("old-").writeOff("listed").awaitErasure("ada", ErasureState.ERASED);
   }
 
   @Test

@@ -180,7 +180,9 @@ final class KeyRecovery {
     for (BackupFact.TakenOver earlier : catalogue.all(BackupFact.TakenOver.class)) {
       led = led.thenCompose(_ -> tables.cut(shard, earlier.epoch(), earlier.keyRows().get(shard)));
     }
-    return led.thenCompose(_ -> gaps.of(shard))
+    // This cut drops nothing. It tells the replicas that take part that they may serve again.
+    return led.thenCompose(_ -> tables.cut(shard, epoch, Integer.MAX_VALUE))
+        .thenCompose(_ -> gaps.of(shard))
         .thenCompose(
             earlier ->
                 Futures.all(

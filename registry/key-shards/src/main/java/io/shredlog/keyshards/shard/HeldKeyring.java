@@ -36,6 +36,7 @@ final class HeldKeyring {
   private final LedgerView view;
   private final Supplier<ShardTable> table;
   private final LongPredicate isRecorded;
+  private final RecoveryGate gate;
   private volatile @Nullable ShardKeyring keyring;
   private volatile @Nullable OpenKeys open;
   private CompletableFuture<?> filling = Futures.done();
@@ -45,7 +46,13 @@ final class HeldKeyring {
   private boolean loading;
   private boolean closed;
 
-  HeldKeyring(int shard, LedgerView view, Supplier<ShardTable> table, LongPredicate isRecorded) {
+  HeldKeyring(
+      int shard,
+      LedgerView view,
+      Supplier<ShardTable> table,
+      LongPredicate isRecorded,
+      RecoveryGate gate) {
+    this.gate = gate;
     this.isRecorded = isRecorded;
     this.shard = shard;
     this.view = view;
@@ -122,7 +129,11 @@ final class HeldKeyring {
   synchronized void loadIfMissing() {
     if (keyring == null && !loading && !closed && view.leased()) {
       loading = true;
-      view.keyring(shard).whenComplete((loaded, _) -> install(loaded));
+      int epoch = view.epoch();
+      gate.isOpenTo(table.get())
+          .thenCompose(
+              allowed -> allowed ? view.keyring(shard) : CompletableFuture.completedFuture(null))
+          .whenComplete((loaded, _) -> install(loaded, epoch));
     }
   }
 
@@ -195,8 +206,12 @@ final class HeldKeyring {
     wipe();
   }
 
-  private synchronized void install(@Nullable ShardKeyring loaded) {
+  private synchronized void install(@Nullable ShardKeyring loaded, int askedInEpoch) {
     loading = false;
+    if (loaded != null && askedInEpoch != view.epoch()) {
+      loaded.close();
+      return;
+    }
     keyring = loaded;
     warmRows = 0;
     if (closed || !view.leased()) {

@@ -186,6 +186,12 @@ public final class HostedShards implements LeaseHolder.Sink {
     forEach(shard -> shard.keyring().catchUp());
   }
 
+  /** See {@link RecoveryGate}. */
+  @Override
+  public void heardOfEpoch(int epoch) {
+    wipe();
+  }
+
   @Override
   public void wipe() {
     forEach(shard -> shard.keyring().wipe());

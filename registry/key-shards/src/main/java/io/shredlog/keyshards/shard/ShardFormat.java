@@ -70,6 +70,13 @@ public final class ShardFormat {
     return command[1] == LOAD || command[1] == MEND;
   }
 
+  /** The epoch of the recovery or takeover that a command names, or 0. */
+  static long recoveryOf(byte[] command) {
+    return command[1] == CUT || command[1] == MEND
+        ? ByteBuffer.wrap(command).getLong(HEADER_BYTES - Long.BYTES)
+        : 0;
+  }
+
   /** The table to apply a command to. Others are reading this one, so a cut makes another. */
   static ShardTable tableFor(byte[] command, ShardTable table) {
     if (command[0] != VERSION || command[1] != CUT) {
