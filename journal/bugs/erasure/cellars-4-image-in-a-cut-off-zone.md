@@ -17,4 +17,4 @@ A node is not its own witness, so no single silent process holds anything up. No
 **Test.** `OldImageTest.anImageThatReachesOnlyACutOffKeeperHoldsErasuresUp`. `aZoneThatIsOnlyCutOffDoesNot` demanded the opposite answer to the same messages, so it was replaced. Its successor demands `erased` after a write-off, and `aLogNodeOrAKeeperAloneDoesNot` demands it with none.
 
 **Cost.** Two promises give way: that work goes on with no command after a minority fails, and that an accepted erasure finishes whatever crashes. While a zone is lost, keys are still destroyed, but `erased` waits for a write-off of each of its log nodes. While only a witness is silent, each rise of `erased` takes a call to every log node.
-An image whose node has reached no witness stays unknown. So does one that starts after its node's removal, until a witness that met it answers ([wrecks-3](wrecks-3-image-of-a-removed-node.md)).
+An image whose node has reached no witness stays unknown. One that starts after its node's removal was dealt with later ([wrecks-3](wrecks-3-image-of-a-removed-node.md)).

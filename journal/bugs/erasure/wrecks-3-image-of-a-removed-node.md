@@ -1,17 +1,17 @@
-# wrecks-3: an image that starts after its node's removal holds up no erasure
+# wrecks-3: an image that started after its node's removal held up no erasure
 
-**What users can meet.** If a node is started on an old image after its removal, and reaches no keeper or controller that the cluster can ask, people become `erased` with their plaintext on it. No server can see such an image, so receipts name it as written off. Destroy a removed node's images.
-
-**Found by** the fixer of [reckoners-1](reckoners-1-removal-ended-a-doubt.md) (a model). **Open.**
+**Found by** the fixer of [reckoners-1](reckoners-1-removal-ended-a-doubt.md) (a model).
 
 **How it showed.** In the simulator, a node was drained and removed while all witnesses answered. Later it was started on an image with plaintext, cut off together with one keeper. A person became `erased`.
 
-**Why no fix exists.** The cluster gets the same messages whether or not the image runs: none from the removed node, and none from that keeper. If the image reaches no witness at all, every witness even answers as usual. So to wait for it, the cluster would have to wait for every node that was ever removed, for good, or until an operator wrote it off. A write-off at each removal would change the receipts, but not what is on the disk.
+**Cause.** When a witness was silent, the controller asked the present log nodes whether they ran on an image. Removed ones were forgotten.
 
-**Weighed, and not tried.** For the case with a cut-off keeper alone, removed nodes could stay in doubt for good. Then one stopped keeper would hold up erasures in any cluster that has ever removed a node, which is what was undone for [cellars-4](cellars-4-image-in-a-cut-off-zone.md).
+**First we gave up.** The cluster gets the same messages whether or not the image runs, so it must wait in both cases. That seemed to repeat what was undone for [cellars-4](cellars-4-image-in-a-cut-off-zone.md), where one stopped keeper held up every erasure with no way on. `node remove` only recorded a write-off for receipts to name.
 
-**What was done.** `node remove` now records that write-off, if the cluster has ever had plaintext, so no receipt claims more than is known. One row stands for all removed nodes, since every receipt repeats it. `OldImageTest.receiptsSayThatARemovedNodesImagesAreWrittenOff` shows it.
+**Fix.** It does wait, with a way on. The removed nodes count as one log node that never answers, `unheard-node-removed`. Erasures wait for it while a witness is silent, and one write-off lasts until the next removal. It goes by that recorded write-off, so it covers the nodes that 0.6.0 removed too. A doubt for each node would not have, and would need a hundred write-offs after a cluster had shrunk.
 
-**What holds.** Once a witness that met the image answers, it is listed as a lost disk.
+**Tests.** `OldImageTest.anImageThatStartsAfterItsNodesRemovalHoldsErasuresUp` and `oneWriteOffOfTheRemovedNodesLastsUntilTheNextRemoval`. `removingTheSilentNodeIsNoWriteOff` now needs this write-off as well as the node's own.
 
-**Test.** `OldImageTest.anImageThatStartsAfterItsNodesRemovalHoldsErasuresUp`, which is expected to fail.
+**Cost.** In a cluster that has had plaintext and removed a log node, one silent keeper or controller holds `erased` up until it returns with its disk, or until that write-off. Keys are still destroyed.
+
+**What no server can see** is an image that reaches no witness at all, of any node. Receipts still name removed nodes' images as written off.

@@ -12,7 +12,6 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.CopyHandler;
@@ -189,6 +188,8 @@ class OldImageTest {
     quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-removed", null));
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
     assertErasedOnceWrittenOff();
   }
 
@@ -289,7 +290,6 @@ class OldImageTest {
   }
 
   @Test
-  @KnownBug("wrecks-3")
   void anImageThatStartsAfterItsNodesRemovalHoldsErasuresUp() {
     SimDisk image = retireAndDrain();
     quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
@@ -299,6 +299,36 @@ class OldImageTest {
     boot(image);
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.world.network().heal();
+    quayside.world.runFor(A_WHILE);
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.copies()).extracting(PlaintextCopy::kind).contains(PlaintextCopy.LOST_DISK);
+  }
+
+  @Test
+  void oneWriteOffOfTheRemovedNodesLastsUntilTheNextRemoval() {
+    retireAndDrain();
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
+    machine.kill();
+    add(5, "node-5", Role.LOG);
+    int keeper = Quayside.KEEPERS.getFirst();
+    quayside.machine(keeper).kill();
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-removed", null));
+    quayside.awaitErasure(person, ErasureState.ERASED);
+
+    quayside.cluster.start(keeper);
+    quayside.world.runFor(A_WHILE);
+    quayside.machine(keeper).kill();
+    quayside.erase(ErasureState.ERASED, "8");
+
+    quayside.call(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-5", false));
+    quayside.world.runFor(A_WHILE);
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-5"));
+    quayside.erase(ErasureState.KEY_DESTROYED, "9");
+    quayside.world.runFor(A_WHILE);
+    assertThat(quayside.erasure("9").state()).isEqualTo(ErasureState.KEY_DESTROYED);
   }
 
   private void assertErasedOnceWrittenOff() {
@@ -307,7 +337,7 @@ class OldImageTest {
     assertThat(quayside.anyNode().metadata().image().all(PlaintextCopy.TABLE))
         .filteredOn(copy -> copy.writtenOff() != null)
         .extracting(PlaintextCopy::id)
-        .filteredOn(id -> !id.equals("removed-nodes"))
+        .filteredOn(id -> !List.of("removed-nodes", "unheard-node-removed").contains(id))
         .containsExactly("unheard-node-3");
   }
 

@@ -218,8 +218,8 @@ public final class OldImages {
   }
 
   /**
-   * No cluster can see an image of a node that it has removed, so receipts say that they don't
-   * cover one. One row stands for all such nodes, since every receipt repeats it.
+   * No cluster can see an image of a removed node that reaches no witness, so receipts say that
+   * they don't cover one. One row stands for all such nodes, since every receipt repeats it.
    */
   static void writeOff(MetadataEdit tx, NodeInfo node, String principal) {
     if (UnheardNodes.mayHaveImage(node) && hasHadPlaintext(tx)) {
@@ -231,7 +231,13 @@ public final class OldImages {
       PlaintextCopy.of(REMOVED, REMOVED, what, null)
           .writeOff("written off by " + principal + " (the node was removed)")
           .saveIn(tx);
+      UnheardNodes.endWriteOffOfRemoved(tx);
     }
+  }
+
+  /** Whether one may have left an image with plaintext. */
+  static boolean anyNodeWasRemoved(Rows rows) {
+    return rows.get(PlaintextCopy.TABLE, REMOVED) != null;
   }
 
   /** The keepers go on remembering the disks of a cluster that was taken over. */

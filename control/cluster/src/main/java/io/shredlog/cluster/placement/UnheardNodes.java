@@ -3,6 +3,7 @@ package io.shredlog.cluster.placement;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
@@ -12,6 +13,8 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.raft.Rollback;
 import java.time.Duration;
 import java.util.Comparator;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * the image, so the doubt is recorded with both, and outlives them. A witness answers only from the
  * disk that it fell silent on, and only until that goes back, since an empty or old one has
  * forgotten what it met.
+ *
+ * <p>An image can be started after its node's removal too. So the removed nodes count as one more
+ * that is always silent, until an operator writes that off, which lasts until the next removal.
  */
 public final class UnheardNodes {
   /** The kind of the copy that stands for such a node. An operator may write it off. */
@@ -43,6 +49,9 @@ public final class UnheardNodes {
       Method.of("cluster.own-rollback", Method.Lane.CONTROL, Nothing.class, Rollback[].class);
 
   private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  /** Stands for every node that has been removed. No real one has this id. */
+  private static final Doubt REMOVED = new Doubt(new NodeId(0), "a removed node", List.of());
 
   /** By the node's id. */
   private static final Table<Doubt> TABLE = new Table<>("unheard-nodes", Doubt.class);
@@ -103,7 +112,7 @@ public final class UnheardNodes {
     }
 
     private String copyId() {
-      return KIND + "-" + node;
+      return KIND + "-" + (node.equals(REMOVED.node) ? "removed" : node);
     }
 
     private boolean isListed(Rows rows) {
@@ -166,9 +175,7 @@ public final class UnheardNodes {
     CompletableFuture<List<Witness>> witnesses =
         silentOf(
             doubts.stream().flatMap(one -> one.witnesses.stream()).distinct().toList(), this::ask);
-    return silentOf(
-            doubts.stream().map(Doubt::node).toList(),
-            node -> env.rpc().call(node, OWN, Nothing.NOTHING, LIMIT))
+    return silentOf(doubts.stream().map(Doubt::node).toList(), this::askOwn)
         .thenCompose(
             silent ->
                 silent.isEmpty()
@@ -185,6 +192,12 @@ public final class UnheardNodes {
                                                     || witness.hasForgotten(rows, met)))
                                 .filter(Doubt::stands)
                                 .toList()));
+  }
+
+  private CompletableFuture<Rollback[]> askOwn(NodeId node) {
+    return node.equals(REMOVED.node)
+        ? CompletableFuture.failedFuture(Refusal.unavailable("A removed node can't be asked."))
+        : env.rpc().call(node, OWN, Nothing.NOTHING, LIMIT);
   }
 
   private CompletableFuture<Rollback[]> ask(Witness witness) {
@@ -227,7 +240,20 @@ public final class UnheardNodes {
             .filter(UnheardNodes::mayHaveImage)
             .filter(node -> open.stream().noneMatch(one -> one.node.equals(node.id())))
             .map(Doubt::about);
-    return Stream.concat(open.stream(), fresh).toList();
+    boolean anyRemoved =
+        OldImages.anyNodeWasRemoved(rows)
+            && Releases.allows(rows, Release.V0_7)
+            && rows.get(TABLE, REMOVED.key()) == null;
+    return Stream.of(open.stream(), fresh, Stream.of(REMOVED).filter(_ -> anyRemoved))
+        .flatMap(doubts -> doubts)
+        .toList();
+  }
+
+  /** The operator's word on the nodes that were removed before says nothing of another. */
+  static void endWriteOffOfRemoved(MetadataEdit tx) {
+    if (REMOVED.isListed(tx) && !PlaintextCopy.isOutstanding(tx, REMOVED.copyId())) {
+      REMOVED.removeFrom(tx);
+    }
   }
 
   /**
