@@ -29,6 +29,9 @@ class EpochTest {
 
     registry.world.await(
         registry.keys(2).tables().ledger().recoverShards(0, List.of(registry.shardOf("ada"))));
+    // The recovery's next step, until which the shard serves no key at all.
+    registry.world.await(
+        registry.keys(2).tables().cut(registry.shardOf("ada"), 1, Integer.MAX_VALUE));
 
     KeyBatch after = registry.batchOf(List.of("ada"));
     registry.world.await(keys.resolve(after, Keys.Need.FIND, Keys.Urgency.LIVE));
