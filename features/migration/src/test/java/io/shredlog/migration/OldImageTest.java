@@ -188,9 +188,7 @@ class OldImageTest {
     quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
-    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-removed", null));
-    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
-    assertErasedOnceWrittenOff();
+    assertErasedOnceWrittenOff("unheard-node-3", "unheard-node-removed");
   }
 
   @Test
@@ -208,7 +206,7 @@ class OldImageTest {
     quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named(silent));
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
-    assertErasedOnceWrittenOff();
+    assertErasedOnceWrittenOff("unheard-node-3");
   }
 
   @ParameterizedTest
@@ -227,7 +225,7 @@ class OldImageTest {
     if (nodeReturns) {
       assertCleanOnceErased();
     } else {
-      assertErasedOnceWrittenOff();
+      assertErasedOnceWrittenOff("unheard-node-3");
     }
   }
 
@@ -331,14 +329,17 @@ class OldImageTest {
     assertThat(quayside.erasure("9").state()).isEqualTo(ErasureState.KEY_DESTROYED);
   }
 
-  private void assertErasedOnceWrittenOff() {
-    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-3", null));
+  private void assertErasedOnceWrittenOff(String... copies) {
+    for (String copy : copies) {
+      assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+      quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff(copy, null));
+    }
     assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);
     assertThat(quayside.anyNode().metadata().image().all(PlaintextCopy.TABLE))
         .filteredOn(copy -> copy.writtenOff() != null)
         .extracting(PlaintextCopy::id)
-        .filteredOn(id -> !List.of("removed-nodes", "unheard-node-removed").contains(id))
-        .containsExactly("unheard-node-3");
+        .filteredOn(id -> !id.equals("removed-nodes"))
+        .containsExactlyInAnyOrder(copies);
   }
 
   private void boot(SimDisk image) {
