@@ -13,3 +13,5 @@
 **Cost.** A row for each such stream.
 
 **Left.** Events that were first copied before the day of the promotion live that much longer. An import that was not promoted, was promoted by 0.6.0 or has been migrated starts their time again. Its source has those values in the clear all the while.
+
+That rest is `recopies-1`, and `AnonymousExpiryTest.norDoThoseOfAnImportThatWasNotPromoted` is expected to fail. No single day will do for such an import: its first would destroy the values of events that reached the source later, and its last is the takeover's. It needs the offset at which each day began in each partition, saved with the keepers. That was weighed again, and not built.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
@@ -72,6 +73,27 @@ class AnonymousExpiryTest {
 
     assertThat(heir.cities()).containsExactly(days == 2);
     pass(heir, 2);
+    assertThat(heir.cities()).containsExactly(false);
+  }
+
+  @Test
+  @KnownBug("recopies-1")
+  void norDoThoseOfAnImportThatWasNotPromoted() {
+    String anonymous = "{\"type\":\"visit\",\"id\":\"\",\"name\":\"\",\"city\":\"Hull\"}";
+    Site owner = Site.owner(1, POLICY);
+    owner.backUp(store, Site.STREAM);
+    owner.eventually("it is copied", () -> owner.tryImport(0, anonymous) == Outcome.OK);
+    pass(owner, 4);
+    if (owner.cities().contains(true)) {
+      throw new IllegalStateException("It has yet to expire.");
+    }
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    heir.logNodes().forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(4)));
+    pass(heir, 0);
+
+    heir.eventually("it is copied again", () -> heir.tryImport(0, anonymous) == Outcome.OK);
+
     assertThat(heir.cities()).containsExactly(false);
   }
 
