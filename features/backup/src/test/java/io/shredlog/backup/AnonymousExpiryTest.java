@@ -3,9 +3,9 @@ package io.shredlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
