@@ -30,15 +30,14 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   private final FrameCodec codec;
   private final UnsentFrames unsent;
   private final Function<Method.Lane, EventLoop> threads;
-  private @Nullable NodeId caller;
+  private volatile @Nullable NodeId caller;
   private @Nullable Release release;
   private @Nullable FoundingId founding;
   private boolean refused;
   private boolean carriesSignals;
-  private volatile boolean signDue;
 
   /** What arrives while the connection moves to its lane's thread. */
-  private @Nullable List<Frame> early;
+  private volatile @Nullable List<Frame> early;
 
   PeerSession(
       PeerIdentity identity,
@@ -51,6 +50,17 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     this.endpoint = endpoint;
     this.codec = codec;
     this.unsent = unsent;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Runnable sendSign =
+        () -> {
+          if (caller != null && early == null) {
+            answer(context.channel(), SIGN_OF_LIFE);
+          }
+        };
+    context.pipeline().addFirst(new SignsOfLife(sendSign));
   }
 
   @Override
@@ -129,23 +139,8 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
           early = null;
           channel.config().setAutoRead(true);
           held.forEach(frame -> channelRead0(context, frame));
-          channelReadComplete(context);
         };
     channel.deregister().addListener(_ -> thread.register(channel).addListener(_ -> resume.run()));
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    if (caller != null && early == null && !signDue) {
-      signDue = true;
-      Runnable sign =
-          () -> {
-            signDue = false;
-            answer(context.channel(), SIGN_OF_LIFE);
-          };
-      context.executor().schedule(sign, 1, TimeUnit.SECONDS);
-    }
-    context.fireChannelReadComplete();
   }
 
   /** An answer that the caller is too slow to take is lost, like any other message. */
