@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -91,6 +92,14 @@ public record BackfillState(
   /** How many offsets are in ranges that have no file. */
   public long unsealedOffsets() {
     return boundary() - start() - files().mapToLong(file -> file.to() - file.from()).sum();
+  }
+
+  /** How many offsets are in ranges that have not passed their audit. */
+  public long unverifiedOffsets() {
+    return IntStream.range(0, ranges.size())
+        .filter(index -> !ranges.get(index).verified())
+        .mapToLong(index -> to(index) - from(index))
+        .sum();
   }
 
   /** Whether every range has been sealed, and has the auditor's verdict. */

@@ -40,8 +40,15 @@ record Task(
    * @param idle whether the node has no task in hand, for any partition
    * @param spare whether most of its slots are free
    * @param atHand the ranges that await an audit, and whose files the node has
+   * @param behind whether the partition lags the node's others. Release 0.6.0 ignores it.
    */
-  record Claim(GroupId group, boolean maySeal, boolean idle, boolean spare, List<Integer> atHand) {}
+  record Claim(
+      GroupId group,
+      boolean maySeal,
+      boolean idle,
+      boolean spare,
+      List<Integer> atHand,
+      boolean behind) {}
 
   /** The work, if there is any. */
   record Offer(@Nullable Task task) {}

@@ -99,9 +99,10 @@ public final class TaskDispatcher {
             now());
     TaskClaims taskClaims = taskClaims(history, build);
     List<NodeId> stores = members.voters().stream().filter(this::isStore).toList();
+    // An audit sends nothing over a front's link, and frees a slow store from half of the tasks.
     Task task =
         !stores.contains(worker) && taskClaims.isLeftTo(stores, facts)
-            ? taskClaims.claim(worker, false, List.of(), facts)
+            ? taskClaims.claim(worker, false, claim.behind() ? claim.atHand() : List.of(), facts)
             : taskClaims.claim(worker, claim.maySeal(), claim.atHand(), facts);
     return new Task.Offer(
         task == null && claim.spare() ? taskClaims.relieve(worker, claim.idle(), facts) : task);
