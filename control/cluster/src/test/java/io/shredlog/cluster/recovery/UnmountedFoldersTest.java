@@ -24,6 +24,9 @@ class UnmountedFoldersTest {
   void theClusterGoesOnWithAllThatItHad(int machines, boolean lastFirst, long seed) {
     var world = new SimWorld(seed);
     var cluster = new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), Tallies::new);
+    // The real logs then have a term that the new ones lack.
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    cluster.startAll();
     world.await(cluster.context(1).metadata().update(tx -> tx.put(NOTES, "a", "before")));
     world.runFor(ofSeconds(5));
     List<Integer> unmounted = cluster.ids().subList(0, machines);
@@ -35,6 +38,12 @@ class UnmountedFoldersTest {
     }
     cluster.startAll();
     world.runFor(ofSeconds(10));
+    // So have the new ones.
+    for (int restart = 0; restart < 2; restart++) {
+      unmounted.forEach(id -> cluster.machine(id).kill());
+      cluster.startAll();
+      world.runFor(ofSeconds(10));
+    }
 
     for (int id : lastFirst ? unmounted.reversed() : unmounted) {
       cluster.machine(id).replaceDisk(own.get(id));
