@@ -217,6 +217,16 @@ class LeaseTest {
   }
 
   @Test
+  void aHolderThatKeepsPaceBehindTheBarrierKeepsItsLease() {
+    delayThirdsErasureEntries(Duration.ofMillis(1950));
+
+    var done = eraseStorm();
+
+    runWithEveryLeaseValid(done::isDone);
+    assertThat(done.join().state().reached(KEY_DESTROYED)).isTrue();
+  }
+
+  @Test
   void aLongListGoesOnWithoutAHolderThatIsStuck() {
     cutOffThirdsLease();
     long start = registry.world.nanos();
