@@ -1,7 +1,6 @@
 package io.shredlog.keeper.keyring;
 
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -12,6 +11,7 @@ public final class Crypto {
   public static final int NONCE_BYTES = 12;
 
   private static final int TAG_BITS = 128;
+  private static final byte[] ZEROS = new byte[1024];
 
   private Crypto() {}
 
@@ -25,8 +25,11 @@ public final class Crypto {
     return gcm(Cipher.DECRYPT_MODE, key, nonce, boundTo, ciphertext);
   }
 
+  /** Each puncture wipes kilobytes, and until it is optimised a fill goes byte by byte. */
   public static void wipe(byte[] secret) {
-    Arrays.fill(secret, (byte) 0);
+    for (int at = 0; at < secret.length; at += ZEROS.length) {
+      System.arraycopy(ZEROS, 0, secret, at, Math.min(ZEROS.length, secret.length - at));
+    }
   }
 
   private static byte[] gcm(int mode, byte[] key, byte[] nonce, byte[] boundTo, byte[] input) {
