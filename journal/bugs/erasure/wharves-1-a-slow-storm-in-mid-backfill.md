@@ -4,8 +4,10 @@
 
 **How it shows.** The aim is 20 s. Two thirds of the time pass before anybody is erased: the command reads its list, and previews it in ten parts.
 
-**Cause.** The cores are full, and the search for other forms has the backfill's priority. With no backfill one run still took 21.9 s.
+**Cause.** Half of the work was patterns that an ordinary id can't match, and the previews ran in turn. Small nodes that share a machine also give a backfill the same rank as the list's own threads.
 
-**The bug is still open.** Proposed: search at the priority of serving, and let a preview skip the search under `--other-forms skip`. A trial of the two took 25.6 s against 40.2 with that option. Look-ups on the bulk lane, and more inspections at once, gained nothing.
+**Fix.** Loops in place of those patterns, two previews at once, and a rest for background work. [The figures](../../storms-and-slow-nodes.md#where-a-lists-time-went) are 34.0 s before, and 13.6 and 14.9 s after.
 
-**Test.** `testing/bugs/erasure/wharves-1.py` is expected to fail. It needs four free cores, and its verdict depends on the host's speed.
+**Tests.** `BulkPoolTest.whileItGivesWayATaskEarnsALongRest`. The rest changes no answer, and no test is timed.
+
+**Cost.** On such nodes a backfill, or a replay of history, nearly stops from a long list's start until 2 s after its end.

@@ -45,6 +45,9 @@ A wrong guess was that memory segments made the ledger's table slow under the qu
 
 Asking for four pages at once was built, and dropped. With the clients on the same two cores, no list was answered with it or without, and the longest gap in appends was 18 s with it and 14 s without. As the script is meant to be run, the present code answered no list, and its longest gap was 2.7 s.
 
+**In 0.7.0** the script passed in three runs of three on a busy machine: the lists ended after 61 s before [that release's changes to storms](../../storms-and-slow-nodes.md), and after 59 and 64 s with most of them. No gap in appends was over 1.3 s, and no search was refused for a silent shard.
+So those changes are not what made it pass, and it stays listed. On four cores the same lists take 36 CPU-seconds, since each person has three keys, which three nodes and the keepers puncture.
+
 **Tests.** `testing/bugs/keeper/heaps-3.py` shows what is open. In `LongListTest`, three tests fail with the pages, the joining and the longer wait turned off. Two in `AbandonedErasureTest` failed before abandoned requests stopped. `LongListJobTest.aPartOutwaitsStarvedKeepersAndIsCommittedOnce` failed with 10 s for a part.
 
 **Cost.** A lookup takes a round trip for each 2,000 ids. A part of a list waits 34 s or more for silent keepers, where it waited 10 s.

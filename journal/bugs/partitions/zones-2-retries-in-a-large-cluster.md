@@ -22,6 +22,8 @@
 Two thirds of the batches followed slow machines' handovers. The rest were refused by leaders that stayed, so the cause above is not the only one.
 With appends held, [a third run](../../stores-on-real-machines.md#the-curve) retried 683, all after handovers that a storm of erasures began. With 12 fronts and 288 stores, one run of two retried none.
 
+**The storm's share.** Three ways for a slow node to lose its lease were later [shown in the simulator, and fixed](../../storms-and-slow-nodes.md#leases). Which of them those machines met is not known. A handover for mere slowness still costs a retry.
+
 **Tests.** `DeputiesTest`. `SlowHandoverTest` shows that a handover costs one retry, and stores each event once. Its other case asks for no retry, and is expected to fail. [Holding appends](../../holding-late-appends.md) is meant for the other third.
 
 **Cost.** In a large cluster a stalled consumer is reported up to 2 s later. While a deputy is silent, a new group starts 3 s later.

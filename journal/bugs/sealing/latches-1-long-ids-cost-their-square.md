@@ -6,6 +6,12 @@
 
 **Cause.** `String.toLowerCase` looks for the word's end at each `Σ`. `Padding`'s patterns try again from every space or leading zero. Both run on the live threads.
 
-**The bug is still open.** Proposed: make both linear, and then limit ids in requests and live appends to 4,096 bytes. Mapping letter by letter would change key ids, so the result must equal the JDK's.
+**Fix.** `Padding` uses loops. `LetterCase` maps an id of over 64 characters in pieces, having found its words once. Key ids are hashes of the result, so it must equal the JDK's, and Unicode's rule for a final sigma doesn't.
 
-**Test.** `testing/bugs/sealing/latches-1.py` and `testing/bugs/erasure/latches-2.py` are expected to fail.
+Two more differences showed only on random text. Asked about one place, the JDK finds a word's end after every surrogate pair, where going through the text finds none. And it doesn't if that pair begins the text, or follows U+FFFF. With both copied, 1.2 million random texts gave no difference.
+
+The event now takes 0.14 s, and the erasure beside the exports is answered. Ids still have no greatest length.
+
+**Tests.** `LetterCaseTest` and `PaddingTest` compare with the JDK and the old patterns, and give ids that those would take hours over. The first also fails if a later JDK changes its rule.
+
+**Cost.** None.
