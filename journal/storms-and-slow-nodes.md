@@ -53,6 +53,8 @@ The backfill had kept two fifths of the cores. Where it has the idle class it gi
 
 With two purposes and numbers for ids, a ninth of the nodes' samples were wiping seeds: each puncture copies a page and wipes the old one, and the quick compiler fills byte by byte. Copying zeros took that from 231 samples to 14, and two lists of 100,000 from 12.2 s to 9.9.
 
+At `machine` size, with numbers for ids, three storms took 2.0 to 2.5 s with the leases' changes, the snapshots and the loops, and 2.2 to 2.7 s without, in turn. Those runs also had a change to fetches.
+
 **What is left.** The nodes' profile is flat. A quarter of the keepers' samples read ids for the ledger's index, which looks at the id behind every cell that it probes. A few bits of the hash in each cell would save most of that.
 
 ## What keepers do between storms
