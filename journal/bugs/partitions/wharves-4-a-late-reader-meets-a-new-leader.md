@@ -11,12 +11,13 @@ A stall did further harm. Every reader that was behind got an even share of the 
 
 - A follower notes who is at the tail, from the positions that its leader shares.
 - Anyone is only late who is within ten minutes of appends of the log's end, or of what retention has deleted, outside migrated history. That goes by the rate of the last 10 s, which any node knows half a second after the first fetch.
+  One that has come from migrated history stays a replay up to the tail. Without that, the main job's replay went before the backfill once it passed the marker, and the score fell to 0.92 to 0.95 in three pairs.
 - A reader whose last answer nearly filled its share divides the room only with others like it.
 
 Going by the events' age was rejected: history that has just been loaded would be replayed ahead of background work, with no read-ahead, though no tail runs away from its reader.
 
 With a third reader that starts 17 s late, the finder's script had all three caught up after 13 s. Before, one did, one was 25 s behind after 41 s, and retention overtook the third.
 
-**Cost.** On a stream that is being appended to, the last ten minutes of a replay go before a backfill, on up to half of the serving threads, and are not read ahead.
+**Cost.** On a stream that is being appended to, the last ten minutes of any other replay go before background work, on up to half of the serving threads, and are not read ahead.
 
 **Tests.** `LateReadersTest`, `TailWindowTest` and `AnswerBudgetTest`.

@@ -4,6 +4,7 @@ import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.FetchCodec.NONE;
 import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.order;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -95,6 +96,23 @@ class LateReadersTest {
     log.world.runFor(Duration.ofSeconds(15));
 
     assertCatchesUpBesideAppends(Follower.eager(log, "newcomer", NONE));
+  }
+
+  @Test
+  void aReplayOfMigratedHistoryStaysInTheBackgroundPastTheMarker() {
+    var migrating = LogWorld.plaintext(8);
+    migrating.append(order("ada"));
+    migrating.attach(1, LogWorld.POLICY);
+    long marker = migrating.startSealing(1);
+    migrating.offer(batch(nCopies(3000, order("ada")).toArray(String[]::new)));
+    migrating.world.runFor(Duration.ofSeconds(15));
+    migrating.fetch("replay", 0);
+    migrating.append(nCopies(100, order("ada")).toArray(String[]::new));
+    migrating.world.runFor(Duration.ofSeconds(4));
+    migrating.cluster.machine(migrating.leader()).holdBulkWork(HELD);
+
+    assertThat(LogWorld.events(migrating.fetch("replay", marker))).isEmpty();
+    assertThat(LogWorld.events(migrating.fetch("newcomer", marker))).isNotEmpty();
   }
 
   private void assertCatchesUpBesideAppends(Follower reader) {

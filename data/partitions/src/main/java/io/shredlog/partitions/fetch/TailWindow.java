@@ -56,16 +56,22 @@ final class TailWindow {
     return start;
   }
 
+  boolean isMigrated(long offset) {
+    return offset >= 0 && offset < historyEnd;
+  }
+
   /**
    * A reader is only late if it has {@linkplain ConsumerProgress#followsFrom fallen behind}, or is
-   * within ten minutes of appends of the log's end, or of what retention has deleted.
+   * within ten minutes of appends of what retention has deleted, or of the log's end.
+   *
+   * @param replaying whether it has come from migrated history, so that the end doesn't count
    */
-  Distance distanceOf(long offset, long followsFrom) {
+  Distance distanceOf(long offset, long followsFrom, boolean replaying) {
     if (offset >= tailStart) {
       return Distance.TAIL;
     }
     boolean late =
-        offset >= Math.min(recentStart, followsFrom)
+        offset >= Math.min(replaying ? start : recentStart, followsFrom)
             || (offset >= historyEnd && offset < expiringEnd);
     return late ? Distance.LATE : Distance.HISTORY;
   }

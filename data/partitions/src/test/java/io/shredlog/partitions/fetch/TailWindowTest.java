@@ -25,7 +25,9 @@ class TailWindowTest {
             .toList();
     var window = new TailWindow(states.getFirst());
     states.stream().skip(1).forEach(window::sweep);
-    return Arrays.stream(at).mapToObj(offset -> window.distanceOf(offset, Long.MAX_VALUE)).toList();
+    return Arrays.stream(at)
+        .mapToObj(offset -> window.distanceOf(offset, Long.MAX_VALUE, false))
+        .toList();
   }
 
   @ParameterizedTest
