@@ -158,22 +158,35 @@ class CrowdedFetchTest {
 
   @Test
   void aCrowdsAnswersLeaveEvenlyOverHalfOfABeat() {
+    List<Long> served = servedByMillis(false);
+
+    assertThat(served).hasSizeBetween(45, 52);
+    for (int millis = 0; millis < served.size(); millis++) {
+      assertThat(served.get(millis)).isBetween(2L * millis - 5, 2L * millis + 7);
+    }
+  }
+
+  @Test
+  void onLoopbackTheyLeaveTogether() {
+    assertThat(servedByMillis(true)).hasSizeLessThan(5);
+  }
+
+  /** How many of a hundred consumers have had a batch, from the first to the last. */
+  private static List<Long> servedByMillis(boolean onLoopback) {
     var log = LogWorld.sealed(6);
-    List<Follower> crowd = some(100, "other", name -> Follower.patient(log, name, NONE));
+    Function<String, Fetch.Reader> reader =
+        name -> new Fetch.Reader(name, Fetch.Skipping.EMPTY_BATCH, NONE, onLoopback);
+    List<Follower> crowd =
+        some(100, "other", name -> new Follower(log, reader.apply(name), 1 << 18, 200));
     Follower.run(log, crowd, 1000);
     log.offer(batch(nCopies(1000, order("ada")).toArray(String[]::new)));
-    List<Long> servedByMillis = new ArrayList<>();
+    List<Long> served = new ArrayList<>();
     for (int millis = 0; millis < 300; millis++) {
       Follower.run(log, crowd, 1);
-      servedByMillis.add(crowd.stream().filter(one -> one.values.size() == 1000).count());
+      served.add(crowd.stream().filter(one -> one.values.size() == 1000).count());
     }
-
-    List<Long> spread = servedByMillis.stream().filter(n -> n > 0 && n < 100).toList();
-    assertThat(servedByMillis).endsWith(100L);
-    assertThat(spread).hasSizeBetween(45, 52);
-    for (int millis = 0; millis < spread.size(); millis++) {
-      assertThat(spread.get(millis)).isBetween(2L * millis - 5, 2L * millis + 7);
-    }
+    assertThat(served).endsWith(100L);
+    return served.stream().filter(count -> count > 0 && count < 100).toList();
   }
 
   @Test
