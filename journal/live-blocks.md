@@ -93,3 +93,19 @@ Producers in the `kafka` and `transfer` simulations now send large batches too. 
 | 400,000; 8,000; split | 935 | 0 | |
 
 A partition forgets a spent copy of under 64 KiB, to keep its state small, and those bytes then count as live. That is four of the test's files, and 0.2% of a real one, so we left it.
+
+## Where a read's time goes
+
+Reads of live events took 1.2 times the CPU of 0.5.0's, or more, and we had only guessed at blocks. This is a CPU profile of a warm node, while a consumer reads a million of the main job's events that were appended in large batches.
+
+| µs an event read from the log | every event, opened | one in fifty |
+|---|---|---|
+| Reading the file, with its checksums | 0.18 | 0.17 |
+| Decompressing the columns | 0.29 | 0.27 |
+| Putting events together, and hashing their key ids | 0.40 | 0.06 |
+| Finding keys, decrypting and rewriting | 0.97 | 0.06 |
+| The rest of a page | 0.36 | 0.14 |
+| Sockets and the fetch loop | 0.7 | 0.2 |
+
+Only the third row is work that a split batch lacks, and it is a seventh of the whole, with no step above 4%. So it explains most of the loss, and has no cheap cure. The first read also spends more on compiling than on pages, 3.3 CPU-seconds against 3.0, and `bench wide` times a read of under half a second.
+A filtered read decompresses every type's columns, since a frame is shared between them. A frame for each type would bring back the fixed cost that the second table removed. **Nothing was changed.**

@@ -27,8 +27,23 @@ A heap of 512 MB makes this happen at 24,000 appends a second. These are single 
 | `SurvivorRatio=3` | 4, 6 | 8, 12 | 2.6, 2.5 |
 | Both | 10, 1 | 20, 2 | 4.1, 2.3 |
 
-The launcher sets a reserve of 40, so that a fifth of the heap stays free, which is twice what the main job's pages can come to. The young generation shrinks instead while the old one is over 47% of the heap.
+**The launcher sets a reserve of 30,** so that 15% of the heap stays free until the old generation has 70%. The young one shrinks instead.
+
+We first chose 40, to be safe, and the small heap then had 2, 3 and 4 full collections, against 1, 2 and 1. Once the old generation reaches into the reserve, G1 gives eden half of the reserve whatever is free. So a larger one runs out sooner.
 
 A page is now kept only for the views that have yet to pass it, and a copy only for its own filter's readers. A reader that has disconnected keeps nothing. A whole crowd that lags still fills the room, as it should: each would otherwise open the same events again.
 
-We had guessed that one lagging reader explained the pauses. It may explain why the first ones came so early, but the small heap had them with hardly a page cached.
+## At full size
+
+Three runs of each in turn at `machine` size, with 4 million events on a quiet 32-core machine. Counts are for the three log nodes together.
+
+| | `c4fd8e91d` | pages by view alone | and a reserve of 40 | and `SurvivorRatio=3` |
+|---|---|---|---|---|
+| Full collections | 1; 1; 2 | 1; 3; 1 | 0; 0; 0 | 0; 0; 0 |
+| Collections that ran out of room | 5; 8; 8 | 4; 8; 6 | 0; 0; 0 | 0; 0; 0 |
+| The longest pause, ms | 153; 159; 177 | 189; 161; 164 | 41; 33; 41 | 39; 45; 55 |
+| Promoted, GB | 2.5; 2.9; 3.6 | 3.3; 5.8; 3.8 | 2.1; 2.2; 2.4 | 2.4; 2.5; 2.2 |
+| The most that a collection left, MB of 2,048 | 2,040 | 2,040 | 1,318 | 1,140 |
+
+**We had guessed that one lagging reader explained the pauses, and were wrong.** The reserve ends them, and keeping pages by view gained nothing that these runs show, since their consumers lag together or not at all. It stays for the crowd with one slow member. In the local job it cut the most that a replay's pages counted from 105 MB to 21.
+Larger survivor spaces only copied more. Many collections meet a region that native code has pinned, and take no longer than the others.

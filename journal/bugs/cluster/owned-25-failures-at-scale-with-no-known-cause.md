@@ -8,7 +8,7 @@
 | owned-28 | With the home zone cut off in a storm, the first key took 38 s. | [Long links](../../long-links.md) | Repeat it on quiet cores. |
 | owned-29 | On starved cores two clusters never started, and one never became healthy. | [Faster paths](../../checking-the-faster-paths.md) | Repeat it with thread dumps. |
 | owned-30 | A secure drill did not start in 90 s on four cores. | [Checks](../../checks-before-0.6.0.md) | Find out whether it is slow or stuck. |
-| owned-31 | The main job missed its gate on lag in three of six runs. | [Figures](../../figures-of-0.6.0.md) | Find what survives young collections. |
+| owned-31 | The main job missed its gate on lag in three of six runs. | [Figures](../../figures-of-0.6.0.md) | Repeat it: [its full collections](../../what-survives.md) have ended. |
 | owned-32 | One sick machine held retirement up for 62 s. | The stand-in | Repeat it with one slow node and one slow shard. |
 | owned-33 | Over 1% of appends were up to 11 s late. | The stand-in | Keep the sockets' counters. |
 | owned-34 | Three of twelve killed leaders stopped appends for 1.4 to 2.4 s, and not 1. | [An hour at peak](../../an-hour-at-peak.md) | Trace it, with a disk for each node. |
