@@ -32,9 +32,19 @@ public final class TallyClient {
   /** Slow keepers hold no record back for longer. */
   private static final Duration LONGEST_GAP = Duration.ofMillis(16);
 
-  private static final Duration TIMEOUT = Duration.ofMillis(400);
+  /** Where all keepers are slow, so is the ledger, and it takes more of their time. */
+  private static final int GIVE_UP_AFTER_ROUNDS = 6;
 
-  /** After a failure, the tallies are left alone for so many times as long as it took. */
+  private static final long SOONEST_GIVE_UP_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LATEST_GIVE_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Answers are still heard after a round was given up, since they show that tallies work. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  /**
+   * After a failure, the tallies are left alone for so many times as long as it took, or until a
+   * quorum has answered after all.
+   */
   private static final int REST = 10;
 
   private final Env env;
@@ -99,6 +109,7 @@ public final class TallyClient {
     private TallyBook in = TallyBook.NONE;
     private Timer late = () -> {};
     private Timer slow = () -> {};
+    private Timer overdue = () -> {};
     private long beganNanos;
 
     /** To the furthest keeper that has answered and back, without the time of its disk. */
@@ -110,10 +121,15 @@ public final class TallyClient {
       in = book;
       beganNanos = env.clock().nanos();
       slow = loop.after(overlap.pays() ? RoundOverlap.GAP : LONGEST_GAP, this::makeWay);
+      long limit =
+          Math.clamp(
+              GIVE_UP_AFTER_ROUNDS * usualRoundNanos, SOONEST_GIVE_UP_NANOS, LATEST_GIVE_UP_NANOS);
+      overdue = loop.after(Duration.ofNanos(limit), this::giveUp);
       if (!isUsable(in)) {
         end(false);
       } else if (quickest.size() == in.quorum() && in.keepers().containsAll(quickest)) {
-        long patience = Math.max(SOONEST_ASK_ALL_NANOS, ASK_ALL_AFTER_ROUNDS * usualRoundNanos);
+        long patience =
+            Math.clamp(ASK_ALL_AFTER_ROUNDS * usualRoundNanos, SOONEST_ASK_ALL_NANOS, limit / 2);
         late = loop.after(Duration.ofNanos(patience), () -> ask(in.keepers()));
         ask(quickest);
       } else {
@@ -136,13 +152,17 @@ public final class TallyClient {
     }
 
     private void heard(NodeId keeper, long travelledNanos) {
-      if (!recorded.isDone()) {
+      if (synced.size() < in.quorum()) {
         synced.add(keeper);
         travelNanos = Math.max(travelNanos, travelledNanos);
         if (synced.size() == in.quorum()) {
           quickest = synced;
-          usualRoundNanos += (env.clock().nanos() - beganNanos - usualRoundNanos) / 8;
+          long now = env.clock().nanos();
+          usualRoundNanos += (now - beganNanos - usualRoundNanos) / 8;
           overlap.took(travelNanos);
+          if (recorded.isDone()) {
+            restUntilNanos = now;
+          }
           end(true);
         }
       }
@@ -151,9 +171,15 @@ public final class TallyClient {
     private void missed() {
       if (++failures <= in.spare()) {
         ask(in.keepers());
-      } else if (!recorded.isDone()) {
+      } else {
+        giveUp();
+      }
+    }
+
+    private void giveUp() {
+      if (!recorded.isDone()) {
         long now = env.clock().nanos();
-        restUntilNanos = now + REST * Math.min(now - beganNanos, TIMEOUT.toNanos());
+        restUntilNanos = now + REST * Math.min(now - beganNanos, SOONEST_GIVE_UP_NANOS);
         end(false);
       }
     }
@@ -161,6 +187,7 @@ public final class TallyClient {
     private void end(boolean succeeded) {
       late.cancel();
       slow.cancel();
+      overdue.cancel();
       makeWay();
       recorded.complete(succeeded);
     }

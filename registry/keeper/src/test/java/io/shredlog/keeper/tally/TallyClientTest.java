@@ -34,6 +34,7 @@ class TallyClientTest {
 
   private final List<Long> askedAtNanos = new ArrayList<>();
   private int calls;
+  private long stalledUntilNanos;
 
   private void startKeepers(Duration sync) {
     startKeepers(sync, Duration.ZERO);
@@ -60,7 +61,8 @@ class TallyClientTest {
                 calls++;
                 long sent = sentAtNanos.get(keeper.self()).remove();
                 rounds.merge(raise.extents().get(SHARD).rows(), sent, Math::min);
-                return loop.sleep(sync).thenApply(_ -> sync.toNanos());
+                Duration took = sync.plusNanos(Math.max(0, stalledUntilNanos - world.nanos()));
+                return loop.sleep(took).thenApply(_ -> took.toNanos());
               });
       scribes.add(new TallyBook.Scribe(keeper.self(), 0, new DiskId("disk"), 0));
     }
@@ -108,6 +110,43 @@ class TallyClientTest {
 
     assertThat(waitedMillis()).allMatch(waited -> waited <= 16);
     assertThat(rounds).hasSizeBetween(70, 80);
+  }
+
+  @Test
+  void keepersThatStalledAreUsedAgainAsSoonAsTheyAnswer() {
+    startKeepers(ofMillis(4));
+    stalledUntilNanos = world.nanos() + ofMillis(700).toNanos();
+    assertThat(world.await(record())).isFalse();
+    assertThat(world.await(record())).isFalse();
+
+    world.runFor(ofMillis(350));
+    assertThat(world.await(record())).isTrue();
+  }
+
+  @Test
+  void silentKeepersCostOneShortWaitInFourSeconds() {
+    startKeepers(ofMillis(4));
+    assertThat(world.await(record())).isTrue();
+    long began = world.nanos();
+    stalledUntilNanos = began + Duration.ofHours(1).toNanos();
+    assertThat(world.await(record())).isFalse();
+    assertThat(world.nanos() - began).isLessThan(ofMillis(410).toNanos());
+
+    int asked = calls;
+    world.runFor(ofMillis(3900));
+    assertThat(world.await(record())).isFalse();
+    assertThat(calls).isEqualTo(asked);
+  }
+
+  @Test
+  void keepersThatAreAlwaysSlowAreWaitedFor() {
+    startKeepers(ofMillis(600));
+    assertThat(world.await(record())).isFalse();
+    world.runFor(ofMillis(250));
+    assertThat(world.await(record())).isFalse();
+    world.runFor(ofMillis(250));
+
+    recordEachMillisecond();
   }
 
   @Test
