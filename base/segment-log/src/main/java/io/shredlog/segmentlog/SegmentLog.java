@@ -3,6 +3,7 @@ package io.shredlog.segmentlog;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Room;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
@@ -308,7 +309,13 @@ public final class SegmentLog implements LogStore {
     }
     return journal != null && patch.isPresent()
         ? journal.write(this, patch.get(), disk).whenComplete((_, _) -> asked.giveRoomBack())
-        : disk.run(this::sync);
+        : syncOwnFiles(disk);
+  }
+
+  private CompletableFuture<Void> syncOwnFiles(Workers disk) {
+    var durable = new CompletableFuture<Void>();
+    Futures.forward(disk.run(() -> sync(() -> durable.complete(null))), durable);
+    return durable;
   }
 
   @Override
@@ -334,6 +341,14 @@ public final class SegmentLog implements LogStore {
   /** Syncs the log's own files. */
   @Override
   public void sync() {
+    sync(() -> {});
+  }
+
+  /**
+   * Appends wait for this whenever a file ends, on all replicas at once. So both files and their
+   * folder are synced side by side, and the index, which an opening can make again, comes after.
+   */
+  private void sync(Runnable whenDurable) {
     synchronized (syncing) {
       List<Segment> written;
       boolean newFiles;
@@ -350,11 +365,14 @@ public final class SegmentLog implements LogStore {
         return;
       }
       try {
-        written.forEach(Segment::sync);
+        List<Runnable> syncs = new ArrayList<>();
+        written.forEach(segment -> syncs.add(segment::sync));
         if (newFiles) {
-          folder.sync();
+          syncs.add(folder::sync);
         }
+        OwnSyncs.run(syncs, env.threads().disk());
         folder.noteSynced(through);
+        whenDurable.run();
         written.subList(0, written.size() - 1).forEach(Segment::saveIndexFile);
       } catch (UncheckedIOException e) {
         // The files now count as synced, so a later checkpoint would drop their only other copy.

@@ -11,6 +11,7 @@ import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,6 +71,35 @@ class SegmentLogTest {
   private static void fill(SegmentLog log, long from, long to) {
     LongStream.rangeClosed(from, to).forEach(i -> log.append(List.of(entry(1, i, "old" + i))));
     log.sync();
+  }
+
+  @Test
+  void aNewFileIsDurableBeforeTheLastOnesIndexIsSaved() {
+    var world = new SimWorld(1);
+    machine = world.machine(1);
+    var env = machine.boot();
+    SegmentLog log = SegmentLog.open(env, "log", LABELLED);
+    fill(log, 1, 2);
+    log.append(List.of(entry(1, 3, "old3")));
+    log.append(List.of(entry(1, 4, "!new4")));
+    List<String> appended = all(log);
+
+    var atAcknowledgement = new ArrayList<String>();
+    var _ =
+        log.sync(env.threads().disk())
+            .thenRun(
+                () -> {
+                  atAcknowledgement.addAll(machine.disk().contents().keySet());
+                  machine.disk().cutPowerAtChange(1);
+                });
+    world.runFor(Duration.ofSeconds(1));
+    machine.disk().cutPowerAtChange(0);
+
+    assertThat(atAcknowledgement).isNotEmpty().noneMatch(path -> path.endsWith(".index"));
+    SegmentLog again = afterPowerCut();
+    assertThat(again.endsInDoubt() || again.endsInDamage()).isFalse();
+    assertThat(all(again)).isEqualTo(appended);
+    assertThat(machine.disk().contents().keySet()).anyMatch(path -> path.endsWith(".index"));
   }
 
   private static String describe(Entry entry) {
