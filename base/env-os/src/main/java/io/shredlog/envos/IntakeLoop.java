@@ -44,22 +44,21 @@ public final class IntakeLoop extends TurnLoop {
     return group;
   }
 
-  /** Counts a request toward the pace of the caller's thread, and gives the time. */
-  public static long requestBegins() {
+  /** Counts a request toward the pace of the caller's thread. */
+  public static void requestBegins() {
     if (current() instanceof IntakeLoop intake) {
       intake.rounds.countRequest();
     }
-    return System.nanoTime();
   }
 
   /**
-   * An append that began at that time is being answered.
+   * An append is being answered.
    *
    * @param pipelined whether it came before its connection's last was answered
    */
-  public static void requestEnds(long beganNanos, int largestBatchBytes, boolean pipelined) {
+  public static void requestEnds(int largestBatchBytes, boolean pipelined) {
     if (current() instanceof IntakeLoop intake) {
-      intake.rounds.countAnswer(System.nanoTime() - beganNanos, largestBatchBytes);
+      intake.rounds.countAnswer(largestBatchBytes);
       if (pipelined && largestBatchBytes <= Rounds.SMALL_BYTES) {
         intake.patientRequests++;
       } else {
@@ -102,8 +101,6 @@ public final class IntakeLoop extends TurnLoop {
       raft.crowding().countRequests(patientRequests, otherRequests);
       patientRequests = 0;
       otherRequests = 0;
-      rounds.allowFor(raft.travelNanos);
-      rounds.allowForDisk(raft.crowding().isDiskBound());
     }
     super.pass(other, tasks);
   }

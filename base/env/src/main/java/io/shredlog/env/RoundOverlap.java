@@ -24,11 +24,6 @@ public final class RoundOverlap {
     leastNanos = Math.min(nanos, leastNanos + (believed - leastNanos) / 32);
   }
 
-  /** What a round takes at best, or 0 if that is no distance to speak of. */
-  public long distanceNanos() {
-    return pays() ? leastNanos : 0;
-  }
-
   public boolean pays() {
     return leastNanos >= FAR_NANOS;
   }

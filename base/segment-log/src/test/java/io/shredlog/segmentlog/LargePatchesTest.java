@@ -33,14 +33,16 @@ class LargePatchesTest {
     written.add(label + ".".repeat(kibibytes << 10));
     byte[] payload = written.getLast().getBytes(ISO_8859_1);
     log.append(List.of(new Entry(1, written.size(), Entry.Kind.COMMAND, payload)));
+    long began = env.threads().syncTimes().begin();
     world.await(log.sync(env.threads().disk()));
+    env.threads().syncTimes().end(began);
     return machine.disk().contents().entrySet().stream()
         .filter(file -> file.getKey().startsWith("journal/"))
         .anyMatch(file -> new String(file.getValue(), ISO_8859_1).contains(label));
   }
 
   private void slowDown() {
-    machine.slowDisk(Duration.ofMillis(200));
+    machine.slowDisk(Duration.ofMillis(400)); // At most, so 200 on average.
     for (int n = 0; n < 10; n++) {
       assertThat(isJournaled(1)).isTrue();
     }
@@ -99,6 +101,18 @@ class LargePatchesTest {
       }
       assertThat(isJournaled(kibibytes)).isTrue();
     }
+  }
+
+  @Test
+  void aShortStallKeepsThemThereToo() {
+    for (int n = 0; n < 10; n++) {
+      isJournaled(1);
+    }
+    for (int n = 0; n < 3; n++) {
+      world.runFor(Duration.ofMillis(200));
+      env.threads().syncTimes().add(Duration.ofMillis(200).toNanos());
+    }
+    assertThat(isJournaled(30)).isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.shredlog.env.Clock;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.RecentTimes;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.RpcEndpoint;
 import io.shredlog.env.Threads;
@@ -36,6 +37,7 @@ final class SimProcess implements Threads, Clock, Entropy {
 
   private final SimWorld world;
   private final SimMachine machine;
+  private final RecentTimes syncTimes = new RecentTimes(this);
   private final SplittableRandom entropy;
   private final Loop control = new SimLoop();
   private final List<Loop> shared = List.of(new SimLoop(), new SimLoop());
@@ -173,6 +175,11 @@ final class SimProcess implements Threads, Clock, Entropy {
   @Override
   public Workers disk() {
     return task -> at(soon(machine.slowestDiskNanos()), task);
+  }
+
+  @Override
+  public RecentTimes syncTimes() {
+    return syncTimes;
   }
 
   @Override

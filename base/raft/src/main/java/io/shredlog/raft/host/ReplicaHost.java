@@ -78,7 +78,7 @@ public final class ReplicaHost implements GroupHost {
             new ElectionLimit(),
             new FitnessExchange(env, this::peers),
             new ClosedPorts(env),
-            new RecentTimes(env.clock()),
+            env.threads().syncTimes(),
             group -> reopener.test(group),
             group -> hostFinder.apply(group));
     var witness = new Witness(env);

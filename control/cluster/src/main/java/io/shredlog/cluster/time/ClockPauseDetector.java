@@ -75,9 +75,6 @@ public final class ClockPauseDetector {
    */
   private static final long GAP_A_NODE_NANOS = 50_000;
 
-  /** With a new person: a key's commit, its record among the keepers, and the event's commit. */
-  private static final int ROUND_TRIPS_AN_APPEND = 4;
-
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLACK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long NO_ROUND = 0;
@@ -370,7 +367,6 @@ public final class ClockPauseDetector {
     List<NodeId> far = witnesses.stream().filter(farFrom(self.zone(), image)).toList();
     synchronized (this) {
       keepers = hosts;
-      env.threads().noteTravel(ROUND_TRIPS_AN_APPEND * overlap.distanceNanos());
       inOtherZones = far;
       crowdGapNanos =
           hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * (LeadRank.crowdOf(image, self.id()) - 1);

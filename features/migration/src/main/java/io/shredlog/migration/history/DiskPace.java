@@ -1,17 +1,15 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.env.DiskLoad;
 import java.time.Duration;
 
 /**
- * How many writes of drafts the disk has in hand, on average: two, until appends' syncs grow slow.
+ * How many writes of drafts the disk has in hand, on average: two, until it is {@link DiskLoad#FULL}.
  * On a full disk more would only lengthen its queue. The least is few bytes there, and many on a
  * disk whose syncs are slow for some other reason. See journal/sharing-a-slow-disk.md.
  */
 final class DiskPace {
   static final Duration TICK = Duration.ofMillis(100);
-
-  /** An append waits for three or four syncs in turn, and a consumer may lag by a second. */
-  private static final double SLOW_NANOS = Duration.ofMillis(40).toNanos();
 
   /** A migration must end. */
   private static final double LEAST_DEPTH = 0.25;
@@ -28,11 +26,12 @@ final class DiskPace {
   private double usedRate;
   private long writtenBytes;
 
-  /** Takes how long appends' syncs have just taken. Call it at each tick. */
-  void observe(double syncNanos) {
+  /** Call it at each tick. */
+  void observe(DiskLoad load) {
     usedRate += ((double) writtenBytes * 1e9 / (double) TICK.toNanos() - usedRate) / 3;
     writtenBytes = 0;
-    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
+    double change = load.isAtLeast(DiskLoad.FULL) ? FALL : RISE;
+    depth = Math.clamp(depth * change, LEAST_DEPTH, MOST_DEPTH);
   }
 
   /** How many may be writing or resting at once. */

@@ -2,6 +2,7 @@ package io.shredlog.migration.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.DiskLoad;
 import java.time.Duration;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -73,7 +74,7 @@ class DiskPaceTest {
       queuedMb = Math.max(0, queuedMb + mb + (appends - disk) / 10);
       double millis = ownMillis.applyAsDouble(tick) + 1000 * queuedMb / disk;
       meanSyncMillis += millis / 300;
-      pace.observe(1e6 * millis);
+      pace.observe(DiskLoad.at(1e6 * millis));
     }
     return total / 30;
   }

@@ -5,6 +5,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.RecentTimes;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.Threads;
 import io.shredlog.env.Timer;
@@ -126,6 +127,11 @@ final class Meter {
     @Override
     public Workers disk() {
       return timedWorkers(real.disk());
+    }
+
+    @Override
+    public RecentTimes syncTimes() {
+      return real.syncTimes();
     }
 
     @Override
