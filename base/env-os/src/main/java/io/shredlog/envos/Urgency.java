@@ -16,6 +16,8 @@ public enum Urgency {
   SPARE(Libc.SCHED_BATCH, 10, 0),
   /** Gets a quarter of the share of another thread, and never interrupts one. */
   MODEST(Libc.SCHED_BATCH, 6, 0),
+  /** Gets a fifteenth. Any less, and others wait too long for its locks and safepoints. */
+  SLIGHT(Libc.SCHED_BATCH, 12, 0),
   /** Runs only on a core that no other thread wants, and leaves it the moment that one does. */
   IDLE(Libc.SCHED_IDLE, 0, 0);
 
