@@ -26,8 +26,8 @@ public enum DiskLoad {
   }
 
   /**
-   * The present load. It is full from one slow tenth of a second, overrun only after a whole
-   * second of them, and stays busy until two seconds' mean has fallen.
+   * The present load. It is full from one slow tenth of a second, overrun only after a whole second
+   * of them, and stays busy until two seconds' mean has fallen.
    */
   public static DiskLoad of(RecentTimes syncs) {
     DiskLoad latest = at(syncs.latest().orElse(0));

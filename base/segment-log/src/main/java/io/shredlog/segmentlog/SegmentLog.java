@@ -3,7 +3,6 @@ package io.shredlog.segmentlog;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Room;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;

@@ -4,9 +4,10 @@ import io.shredlog.env.DiskLoad;
 import java.time.Duration;
 
 /**
- * How many writes of drafts the disk has in hand, on average: two, until it is {@link DiskLoad#FULL}.
- * On a full disk more would only lengthen its queue. The least is few bytes there, and many on a
- * disk whose syncs are slow for some other reason. See journal/sharing-a-slow-disk.md.
+ * How many writes of drafts the disk has in hand, on average: two, until it is {@link
+ * DiskLoad#FULL}. On a full disk more would only lengthen its queue. The least is few bytes there,
+ * and many on a disk whose syncs are slow for some other reason. See
+ * journal/sharing-a-slow-disk.md.
  */
 final class DiskPace {
   static final Duration TICK = Duration.ofMillis(100);
