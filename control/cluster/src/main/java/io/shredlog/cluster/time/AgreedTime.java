@@ -65,7 +65,11 @@ public final class AgreedTime {
     }
 
     boolean isSound() {
-      return isWhole || latest - earliest <= MOST_SKEW.toMillis();
+      return isWhole || isNarrow();
+    }
+
+    boolean isNarrow() {
+      return latest - earliest <= MOST_SKEW.toMillis();
     }
 
     Vote at(long nanos) {
@@ -203,7 +207,10 @@ public final class AgreedTime {
     Vote ofAll = voteOf(all, sinceNanos, now);
     Vote last = lastAgreed;
     if (ofAll != null && ofAll.agreesWith(vote)) {
-      lastAgreed = ofAll;
+      // One that is taken while a zone's clocks are being set may have their time at one end.
+      if (ofAll.isNarrow()) {
+        lastAgreed = ofAll;
+      }
     } else if (last != null) {
       // The largest zone is down, or it or the others have been set. What was last agreed tells
       // which.

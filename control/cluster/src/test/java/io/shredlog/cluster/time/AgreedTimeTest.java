@@ -40,6 +40,21 @@ class AgreedTimeTest {
     }
   }
 
+  /** Each seed has the nodes hear of the new times in another order. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aLargeZoneWhoseClocksAreSetBackHoldsNoDeletionUp(long seed) {
+    start(seed, "aaaaaaaabc", "abcd");
+    jump(inZone("a"), Duration.ofDays(100));
+    world.runFor(Duration.ofSeconds(12));
+    jump(inZone("a"), Duration.ofDays(-100));
+    world.runFor(Duration.ofSeconds(6));
+    jump(inZone("a"), Duration.ofDays(-730));
+
+    assertNoNodeIsMisledFor(12);
+    assertEveryNodeHasATime();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, -730})
   void norDoTheFewNodesOutsideAZoneThatHasMost(int days) {
