@@ -139,33 +139,35 @@ public final class Prover {
     return shard
         .replica()
         .confirmLeadership()
-        .thenCompose(_ -> view.keyring(shard.number()))
-        .thenCompose(
-            fresh -> bulk.compose(() -> check(shard, fresh)).whenComplete((_, _) -> fresh.close()));
+        .thenComposeAsync(
+            _ -> {
+              var check = new TableCheck(shard.table(), bulk, node.env().threads().cores());
+              CompletableFuture<?> keys =
+                  view.keyring(shard.number())
+                      .thenCompose(
+                          fresh ->
+                              bulk.compose(() -> checkKeys(check, shard, fresh))
+                                  .whenComplete((_, _) -> fresh.close()));
+              return check.checkTable().thenCombine(keys, (_, _) -> check);
+            },
+            bulk);
   }
 
-  private CompletableFuture<TableCheck> check(ShardMachine shard, ShardKeyring fresh) {
+  private CompletableFuture<Void> checkKeys(
+      TableCheck check, ShardMachine shard, ShardKeyring fresh) {
     ShardKeyring held = shard.keyring().get();
     if (held == null) {
       throw changed(shard);
     }
-    ShardTable table = shard.table();
-    int rows = table.size();
-    var keyrings = new TableCheck.Keyrings(held, fresh);
     return view.reachEnd()
-        .thenApply(_ -> new TableCheck(table, rows, keyrings, erasuresOf(shard)))
-        .thenCompose(
-            check ->
-                check
-                    .run(bulk, node.env().threads().cores())
-                    .thenApply(
-                        _ -> {
-                          // A wiped keyring makes every slot look punctured.
-                          if (!held.equals(shard.keyring().get()) || !view.leased()) {
-                            throw changed(shard);
-                          }
-                          return check;
-                        }));
+        .thenCompose(_ -> check.checkKeys(new TableCheck.Keyrings(held, fresh), erasuresOf(shard)))
+        .thenRun(
+            () -> {
+              // A wiped keyring makes every slot look punctured.
+              if (!held.equals(shard.keyring().get()) || !view.leased()) {
+                throw changed(shard);
+              }
+            });
   }
 
   private TableCheck.Erasures erasuresOf(ShardMachine shard) {

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
- * One pass over a table's rows and the ledger's erasure entries, under a keyring that is fresh from
+ * A check of a table's rows and the ledger's erasure entries, under a keyring that is fresh from
  * the keepers. Once it has run, any thread may ask for a proof.
  */
 final class TableCheck {
@@ -39,8 +39,8 @@ final class TableCheck {
 
   private final ShardTable table;
   private final int rows;
-  private final Keyrings keyrings;
-  private final Erasures erasures;
+  private final Workers workers;
+  private final int threads;
 
   /** The chain before each link's first row, worked out again from the rows themselves. */
   private final long[] chains;
@@ -49,33 +49,46 @@ final class TableCheck {
   private final AtomicLong lingering = new AtomicLong();
   private volatile boolean hidesKeys;
 
-  TableCheck(ShardTable table, int rows, Keyrings keyrings, Erasures erasures) {
+  /**
+   * Of the rows that the table has now. It works in steps of a few milliseconds, on so many
+   * threads.
+   */
+  TableCheck(ShardTable table, Workers workers, int threads) {
     this.table = table;
-    this.rows = rows;
-    this.keyrings = keyrings;
-    this.erasures = erasures;
+    this.rows = table.size();
+    this.workers = workers;
+    this.threads = threads;
     this.chains = new long[rows / ROWS_A_LINK + 1];
   }
 
-  /** Does the work in steps of a few milliseconds, on so many threads at once. */
-  CompletableFuture<?> run(Workers workers, int threads) {
-    // An erasure entry is checked last, since the keyring in use may learn of it a moment late.
+  /** The first half, which needs no keyring, and so is done while the keepers send one. */
+  CompletableFuture<?> checkTable() {
     return Futures.all(
-            List.of(
-                inSteps(workers, 1, rows, this::chain),
-                inSteps(workers, threads, rows, this::checkRows)))
-        .thenCompose(_ -> inSteps(workers, threads, erasures.through, this::checkErasureEntries));
+        List.of(inSteps(1, rows, this::chain), inSteps(threads, rows, this::checkIndex)));
+  }
+
+  /** The other half. */
+  CompletableFuture<?> checkKeys(Keyrings keyrings, Erasures erasures) {
+    // An erasure entry is checked last, since the keyring in use may learn of it a moment late.
+    return inSteps(threads, rows, (from, to) -> checkKeys(from, to, keyrings, erasures))
+        .thenCompose(
+            _ ->
+                inSteps(
+                    threads,
+                    erasures.through,
+                    (after, through) ->
+                        LongStream.rangeClosed(after + 1, through)
+                            .forEach(position -> checkErasureEntry(position, keyrings, erasures))));
   }
 
   private interface Step {
     void take(long from, long to);
   }
 
-  private static CompletableFuture<Void> inSteps(
-      Workers workers, int threads, long count, Step step) {
+  private CompletableFuture<Void> inSteps(int lanes, long count, Step step) {
     return Repeat.forEach(
         workers,
-        threads,
+        lanes,
         LongStream.iterate(0, from -> from < count, from -> from + STEP).boxed().toList(),
         from -> {
           step.take(from, Math.min(count, from + STEP));
@@ -106,7 +119,7 @@ final class TableCheck {
     }
   }
 
-  private void checkRows(long from, long to) {
+  private void checkIndex(long from, long to) {
     var ahead = new ReadAhead();
     long[] ids = new long[2 * ReadAhead.GROUP];
     for (int first = (int) from; first < to; first += ReadAhead.GROUP) {
@@ -117,28 +130,29 @@ final class TableCheck {
       }
       ahead.run();
       for (int i = 0; i < count; i++) {
-        checkRow(first + i, ids[2 * i], ids[2 * i + 1]);
+        int newest = table.find(ids[2 * i], ids[2 * i + 1]);
+        if (newest != first + i && (newest == RowTable.ABSENT || table.erasedAt(newest) == 0)) {
+          hidesKeys = true;
+        }
       }
     }
   }
 
-  private void checkErasureEntries(long after, long through) {
-    LongStream.rangeClosed(after + 1, through).forEach(this::checkErasureEntry);
-  }
-
-  private void checkRow(int row, long hi, long lo) {
-    int newest = table.find(hi, lo);
-    if (newest != row && (newest == RowTable.ABSENT || table.erasedAt(newest) == 0)) {
-      hidesKeys = true;
-    }
-    if (!unwraps(row) && !erasures.people.contains(hi, lo) && !CopiedRows.isBlank(hi, lo)) {
-      keyless.offer(new KeyId(hi, lo));
+  private void checkKeys(long from, long to, Keyrings keyrings, Erasures erasures) {
+    long[] id = new long[2];
+    for (int row = (int) from; row < to; row++) {
+      if (!unwraps(row, keyrings)) {
+        table.copyId(row, id, 0);
+        if (!erasures.people.contains(id[0], id[1]) && !CopiedRows.isBlank(id[0], id[1])) {
+          keyless.offer(new KeyId(id[0], id[1]));
+        }
+      }
     }
   }
 
   // A wrapped key has no tag, so the right leaf is the one in use. That keyring may already have
   // lost it to an erasure in flight.
-  private boolean unwraps(int row) {
+  private boolean unwraps(int row, Keyrings keyrings) {
     if (table.erasedAt(row) != 0) {
       return false;
     }
@@ -148,7 +162,7 @@ final class TableCheck {
   }
 
   // The keepers puncture some time after the erasure entry, and not while a zone is down.
-  private void checkErasureEntry(long position) {
+  private void checkErasureEntry(long position, Keyrings keyrings, Erasures erasures) {
     KeyId id = erasures.people.at(position);
     if (Identity.shardOf(id.hi(), erasures.shards) != erasures.shard) {
       return;

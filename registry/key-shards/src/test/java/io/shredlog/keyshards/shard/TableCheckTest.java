@@ -65,13 +65,13 @@ class TableCheckTest {
   }
 
   private TableCheck check(ShardKeyring fresh) {
-    var check =
-        new TableCheck(
-            table,
-            table.size(),
+    var check = new TableCheck(table, ForkJoinPool.commonPool()::execute, 4);
+    check.checkTable().join();
+    check
+        .checkKeys(
             new TableCheck.Keyrings(held, fresh),
-            new TableCheck.Erasures(new ErasedPeople(), 0, 0, 1));
-    check.run(ForkJoinPool.commonPool()::execute, 4).join();
+            new TableCheck.Erasures(new ErasedPeople(), 0, 0, 1))
+        .join();
     return check;
   }
 
