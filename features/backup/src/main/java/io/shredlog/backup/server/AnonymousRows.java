@@ -65,7 +65,9 @@ final class AnonymousRows {
                                 .largeEvents()
                                 .run(
                                     bulk,
-                                    limit -> bulk.submit(() -> without(exposed, chunk, limit)))));
+                                    limit ->
+                                        bulk.submit(
+                                            () -> without(exposed, chunk, reader, limit)))));
   }
 
   private CompletableFuture<LongPredicate> exposedIn(
@@ -86,11 +88,13 @@ final class AnonymousRows {
             });
   }
 
-  private static Events without(LongPredicate exposed, Events chunk, int largestEventBytes) {
+  private static Events without(
+      LongPredicate exposed, Events chunk, ChunkReader reader, int largestEventBytes) {
     var events = new EventBatch();
     var writer = new BatchWriter(Compression.ZSTD);
     boolean anyLeftOut = false;
-    for (ByteBuffer batch : BatchHeader.split(ByteBuffer.wrap(chunk.bytes()))) {
+    for (ByteBuffer batch :
+        BatchHeader.split(ByteBuffer.wrap(reader.withoutBlocks(chunk.bytes())))) {
       for (long next = BatchHeader.baseOffset(batch); next <= BatchHeader.lastOffset(batch); ) {
         next = events.clear().readWindow(batch, next, Long.MAX_VALUE, largestEventBytes);
         for (int event = 0; event < events.count(); event++) {

@@ -9,11 +9,13 @@ import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.model.MisplacedValues;
@@ -38,6 +40,7 @@ import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.policy.Amendment;
 import java.nio.ByteBuffer;
@@ -226,21 +229,20 @@ final class ChunkReader {
         "Stream '%s' began a migration during the backup.".formatted(stream.name()));
   }
 
-  private static Events copy(
-      StreamInfo stream, long offset, StoredPage page, int largestEventBytes) {
+  private Events copy(StreamInfo stream, long offset, StoredPage page, int largestEventBytes) {
     Form expected = stream.newestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
     var batches = new ArrayList<ByteBuffer>();
     var rest = new EventBatch();
     var split = new BatchWriter(Compression.SPLIT);
     var whole = new BatchWriter(Compression.ZSTD);
+    boolean keepsBlocks = Releases.allows(metadata.image(), Release.V0_7);
     long end = page.endOffset();
     for (StoredBatch batch : page.batches()) {
       if (batch.form() != expected) {
         throw changed(stream);
       }
-      // A backup must be readable without the cluster's hash key, so it holds no templated blocks.
       boolean block = BlockBatch.isBlock(batch.bytes());
-      if (batch.baseOffset() >= offset && !block) {
+      if (batch.baseOffset() >= offset && (keepsBlocks || !block)) {
         batches.add(batch.bytes().duplicate());
         continue;
       }
@@ -253,6 +255,30 @@ final class ChunkReader {
       }
     }
     return new Events(offset, end, joined(batches));
+  }
+
+  /**
+   * A chunk's batches, with a split one for each templated block. Backups are made far more often
+   * than they are read, so the reader pays for this.
+   */
+  byte[] withoutBlocks(byte[] chunk) {
+    List<ByteBuffer> batches = BatchHeader.split(ByteBuffer.wrap(chunk));
+    if (batches.stream().noneMatch(BlockBatch::isBlock)) {
+      return chunk;
+    }
+    var events = new EventBatch();
+    var writer = new BatchWriter(Compression.SPLIT);
+    var result = new ArrayList<ByteBuffer>();
+    for (ByteBuffer batch : batches) {
+      if (BlockBatch.isBlock(batch)) {
+        new BlockReader(batch, _ -> true)
+            .read(keys.hasherForReads(), 0, Long.MAX_VALUE, events.clear());
+        result.add(ByteBuffer.wrap(writer.clear().addAll(events).toArray()));
+      } else {
+        result.add(batch);
+      }
+    }
+    return joined(result);
   }
 
   /** A chunk's batches, less their events below an offset. */

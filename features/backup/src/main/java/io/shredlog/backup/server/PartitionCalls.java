@@ -239,8 +239,7 @@ final class PartitionCalls {
     CompletableFuture<byte[]> batches =
         from == events.to()
             ? CompletableFuture.completedFuture(new byte[0])
-            : cipher
-                .decrypt(load.place(), events)
+            : open(load.place(), events)
                 .thenCompose(
                     bytes ->
                         from == events.from()
@@ -272,6 +271,12 @@ final class PartitionCalls {
                             load.findAssigned() && partition.state().policy() != null
                                 ? assignUnsaved(partition, load, bytes)
                                 : CompletableFuture.completedFuture(loaded)));
+  }
+
+  private CompletableFuture<byte[]> open(Place place, Events events) {
+    return cipher
+        .decrypt(place, events)
+        .thenApplyAsync(reader::withoutBlocks, node.env().threads().bulk());
   }
 
   /**
@@ -317,8 +322,7 @@ final class PartitionCalls {
     Policy first = Policy.parse(Objects.requireNonNullElse(beganWith(stream), stream.policy()));
     var judge = Misplacement.ofBackup(first, rules.policy());
     Workers bulk = node.env().threads().bulk();
-    return cipher
-        .decrypt(search.place(), search.events())
+    return open(search.place(), search.events())
         .thenComposeAsync(
             bytes -> inspect(rules, bytes, Integer.MAX_VALUE).hasMisplacedValues(judge), bulk)
         .thenApply(
