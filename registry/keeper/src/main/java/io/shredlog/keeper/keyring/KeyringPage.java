@@ -1,9 +1,9 @@
 package io.shredlog.keeper.keyring;
 
 import io.shredlog.env.StoredFormat;
+import io.shredlog.sealing.cipher.Gcm;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,12 +41,14 @@ record KeyringPage(Cover cover, SortedMap<Integer, PageKey> children) {
     var header = ByteBuffer.wrap(stored);
     int count = readChildCount(header);
     int headerBytes = FIXED_HEADER_BYTES + count * CHILD_BYTES;
-    byte[] plaintext =
-        Crypto.decrypt(
-            key,
-            NONCE,
-            Arrays.copyOf(stored, headerBytes),
-            Arrays.copyOfRange(stored, headerBytes, stored.length));
+    // A proof opens every page, and setting up the JDK's cipher was half of that work.
+    Gcm gcm = Gcm.create();
+    gcm.associate(stored, 0, headerBytes);
+    int length = stored.length - headerBytes - Gcm.TAG_SIZE;
+    byte[] plaintext = new byte[Math.max(0, length)];
+    if (length < 0 || !gcm.decrypt(key, 0, NONCE, stored, headerBytes, length, plaintext, 0)) {
+      throw new IllegalArgumentException("the key does not fit the page");
+    }
     var body = ByteBuffer.wrap(plaintext);
     KeyringPage page = of(Cover.read(body));
     for (int child = 0; child < count; child++) {
