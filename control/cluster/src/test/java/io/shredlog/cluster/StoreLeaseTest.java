@@ -64,6 +64,15 @@ class StoreLeaseTest {
     assertThat(metadata(store).knowsOfCutovers()).isFalse();
   }
 
+  @Test
+  void aSilentKeeperDoesNotHoldUpTheHandingToIt() {
+    int store = letAStoreLead();
+    site.world.network().isolate(new NodeId(ClusterSettings.FIRST_KEEPER + 3));
+
+    assertThat(timeOfChange()).isLessThan(ofMillis(150));
+    assertThat(lastIn(store)).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noStoreServesFromBeforeACutoverThroughCutsAndRestarts(long seed) {

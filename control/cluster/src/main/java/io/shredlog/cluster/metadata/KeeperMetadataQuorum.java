@@ -26,7 +26,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -154,20 +153,28 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
         .toList();
   }
 
-  /** Does not wait for the rest once most have agreed. */
+  /** Does not wait for the rest once they can't change the outcome. */
   static <T> CompletableFuture<Boolean> mostAgree(
       List<CompletableFuture<T>> answers, Predicate<T> agrees) {
+    if (answers.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
     var most = new CompletableFuture<Boolean>();
     var agreeing = new AtomicInteger();
-    Consumer<T> count =
-        answer -> {
-          if (agrees.test(answer) && 2 * agreeing.incrementAndGet() > answers.size()) {
-            most.complete(true);
-          }
-        };
-    Futures.all(
-            answers.stream().map(one -> one.thenAccept(count).exceptionally(_ -> null)).toList())
-        .thenRun(() -> most.complete(false));
+    var others = new AtomicInteger();
+    for (CompletableFuture<T> answer : answers) {
+      answer
+          .thenApply(agrees::test)
+          .exceptionally(_ -> false)
+          .thenAccept(
+              yes -> {
+                if (yes
+                    ? 2 * agreeing.incrementAndGet() > answers.size()
+                    : 2 * others.incrementAndGet() >= answers.size()) {
+                  most.complete(yes);
+                }
+              });
+    }
     return most;
   }
 
