@@ -41,4 +41,4 @@ The second run's hosts were quieter, and its commits took 12 to 18 ms against 20
 
 ## What stands in the way
 
-A silent keeper, controller or key shard still sends cutovers the slow way, as do more than 64 stores that lead. So a lost zone does.
+A silent keeper, controller or key shard still sends cutovers the slow way, as do more than 64 stores that lead. So a lost zone does. [The first three no longer do.](what-a-cutover-waits-for.md)
