@@ -28,7 +28,7 @@ These three waited for the slowest of several, and needn't have. The figures are
 | slow | before | now |
 |---|---|---|
 | A keeper, 400 ms away | Each `sealed` cutover waited for it. | Once most have answered, it gets twice as long again. Then most write their images whole, and all takes under 150 ms. |
-| A key shard or a controller that is no log node | The same. If it was silent, cutovers went the slow way for 10 s. | It serves no events, and is not asked. |
+| A key shard or a controller that is no log node | The same. If it was silent, cutovers went the slow way for 10 s. | It serves no events, so it gets 10 ms more than the rest. At first it was not asked at all, and `ScaleScenarioTest` saw a cutover end before every healthy node knew of it. |
 | A partition's leader | A survey was renewed with a third of its life left, and if that was too little, another was begun. | It is renewed with twice the last one's time left, and a late cutover joins the renewal. |
 
 No survey counts for longer than before. The keepers' whole images are what the slow way relies on, so [the delta file](a-cutover-by-the-millisecond.md) is still trusted only if every keeper has it. A keeper whose disk is slow now makes one write for all who queued behind the last.
