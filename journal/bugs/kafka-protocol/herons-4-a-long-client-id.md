@@ -6,6 +6,6 @@
 
 **Cause.** `RequestDispatcher.decode` reads the header with no bound, and the id is too long when it is encoded again.
 
-**The bug is still open.** Proposed: refuse such an id.
+**Fix.** The client id is judged as every other string is, and its connection is closed.
 
-**Test.** `testing/bugs/kafka-protocol/herons-4.py` is expected to fail.
+**Test.** `MessagesTest.soIsAClientId`.

@@ -8,4 +8,6 @@
 
 **latches-7 is fixed.** `BoundedReader` refuses a string that would pass 32,767 bytes when encoded again. Refusing all bad UTF-8 would break clients that commit binary notes. The test is `MessagesTest`.
 
-**latches-8 is still open.** Proposed: allow 10,000 entries a list, and 50,000 in all, in requests that have keyed lists. `testing/bugs/kafka-protocol/latches-8.py` is expected to fail.
+**latches-8 is fixed.** If a request or its reply has keyed lists, which `Messages` reads from Kafka's own classes, each list may have 10,000 entries and the request 100,000 fields. The reply counts too, since a plain list of names that collide would fill it. The test is in `MessagesTest`.
+
+**What is left.** A request at those limits whose keys all collide still costs their square, which is 576 times less for each list than the finder's.

@@ -157,7 +157,7 @@ final class RequestDispatcher {
           new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0),
           _ -> state.authenticate(frame.array()));
     }
-    RequestHeader header = RequestHeader.parse(frame);
+    RequestHeader header = Messages.decodeHeader(frame);
     return OldOffsetCommit.is(header)
         ? decode(OldOffsetCommit.asVersion2(header), OldOffsetCommit.asVersion2(frame))
         : decode(header, frame);
