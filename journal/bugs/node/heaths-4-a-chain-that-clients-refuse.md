@@ -6,6 +6,8 @@
 
 **Cause.** `Identity.read` and `CertificateWatch` date only the first certificate, `requireInOrder` compares only names, and `partsOf` skips what it can't read.
 
-**The bug is still open.** Proposed: check each signature and date but a trailing root's, refuse blocks that aren't used, and warn by the chain's earliest end.
+**Fix.** Each certificate's signature is checked by the next one's key, and the dates of all but a trailing root. A file with a zero byte, as DER and UTF-16 have, or with a part in PKCS #7, is refused. A `TRUSTED CERTIFICATE` is read. The alarm goes by the earliest end.
 
-**Test.** `testing/bugs/node/heaths-4.py` is expected to fail.
+**Cost.** An expired cross-signed root at a chain's end is refused too, though some clients do without it. Nothing tells it from an intermediate that they need.
+
+**Tests.** `CompanyCertificateFilesTest`. Only the finder's script showed the alarm for an intermediate.

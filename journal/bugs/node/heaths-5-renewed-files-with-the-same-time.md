@@ -6,6 +6,6 @@
 
 **Cause.** `CompanyCertificate.stamp` and `NodeTls.stamp` are made of that time alone.
 
-**The bug is still open.** Proposed: compare the files' bytes.
+**Fix.** Both compare a checksum of the files' bytes, which they read once a second.
 
-**Test.** `testing/bugs/node/heaths-5.py` is expected to fail.
+**Test.** `CompanyCertificateFilesTest.aRenewalIsNoticedThoughTheFilesKeepTheirTimes`.

@@ -8,6 +8,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** Takes up renewed certificates, and raises alarms about those that are wrong or will expire. */
@@ -45,21 +46,29 @@ record CertificateWatch(NodeContext node, NodeTls tls) {
           "%s goes on with its last certificate, and can't restart. %s"
               .formatted(name, wrong.getMessage()));
     }
-    tls.companyCertificate().ifPresent(certificate -> warnOfExpiry(name, certificate));
+    tls.companyCertificates().stream()
+        .filter(CertificateWatch::endsSoon)
+        .min(Comparator.comparing(X509Certificate::getNotAfter))
+        .ifPresent(certificate -> warnOfExpiry(name, certificate));
   }
 
-  private void warnOfExpiry(String name, X509Certificate certificate) {
+  private static boolean endsSoon(X509Certificate certificate) {
     Instant end = certificate.getNotAfter().toInstant();
     Duration life = Duration.between(certificate.getNotBefore().toInstant(), end);
     Duration warning =
         Collections.min(List.of(EXPIRY_WARNING, life.dividedBy(WARNING_PARTS_OF_LIFE)));
-    if (Instant.now().plus(warning).isAfter(end)) {
-      raise(
-          "certificate-expiring",
-          name + " for clients",
-          "The `client_tls` certificate of %s expires at %s. Replace its files."
-              .formatted(name, end));
-    }
+    return Instant.now().plus(warning).isAfter(end);
+  }
+
+  private void warnOfExpiry(String name, X509Certificate certificate) {
+    raise(
+        "certificate-expiring",
+        name + " for clients",
+        "The `client_tls` certificate of %s expires at %s, when %s does. Replace its files."
+            .formatted(
+                name,
+                certificate.getNotAfter().toInstant(),
+                certificate.getSubjectX500Principal()));
   }
 
   private void raise(String kind, String subject, String message) {

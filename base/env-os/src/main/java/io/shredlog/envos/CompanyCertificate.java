@@ -59,7 +59,7 @@ public record CompanyCertificate(Path certificate, Path key, String host) {
 
   /** Changes when either file does. */
   long stamp() {
-    return certificate.toFile().lastModified() * 31 + key.toFile().lastModified();
+    return Identity.stampOf(certificate, key);
   }
 
   private boolean namesHost(int kind, String name) {

@@ -7,6 +7,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -24,7 +25,9 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.cms.ContentInfo;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
@@ -32,6 +35,7 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.X509TrustedCertificateBlock;
 
 /** A server's key, and its certificate followed by those of any intermediate authorities. */
 record Identity(PrivateKey key, List<X509Certificate> chain) {
@@ -43,32 +47,54 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
           SECObjectIdentifiers.secp521r1);
 
   /**
-   * From files of PEM, which may be one. Throws unless the certificate is the key's, and in date.
+   * From files of PEM, which may be one. Throws unless the first certificate is the key's, and the
+   * chain is sound and in date.
    */
   static Identity read(Path certificates, Path keyFile)
       throws IOException, GeneralSecurityException {
     var chain = new ArrayList<X509Certificate>();
     for (Object part : partsOf(certificates)) {
-      if (part instanceof X509CertificateHolder certificate) {
+      Object plain =
+          part instanceof X509TrustedCertificateBlock trusted
+              ? trusted.getCertificateHolder()
+              : part;
+      if (plain instanceof X509CertificateHolder certificate) {
         chain.add(new JcaX509CertificateConverter().getCertificate(certificate));
+      } else if (plain instanceof ContentInfo) {
+        throw new CertificateException(
+            "it has a part in PKCS #7: convert that with `openssl pkcs7 -print_certs`");
       }
     }
     if (chain.isEmpty()) {
       throw new CertificateException("it has no certificate in PEM");
     }
     X509Certificate own = chain.getFirst();
-    try {
-      own.checkValidity();
-    } catch (CertificateExpiredException _) {
-      throw new CertificateExpiredException("it expired at " + own.getNotAfter().toInstant());
-    } catch (CertificateNotYetValidException _) {
-      throw new CertificateNotYetValidException(
-          "it is valid only from " + own.getNotBefore().toInstant());
+    for (X509Certificate one : dated(chain)) {
+      requireInDate(one, one.equals(own) ? "it" : one.getSubjectX500Principal().toString());
     }
     requireUsualKey(own.getPublicKey());
     PrivateKey key = keyOf(own, keyFile);
     requireInOrder(chain);
     return new Identity(key, chain);
+  }
+
+  /** Those whose dates count. Clients go by their own copy of a root. */
+  static List<X509Certificate> dated(List<X509Certificate> chain) {
+    X509Certificate last = chain.getLast();
+    boolean endsInRoot =
+        chain.size() > 1 && last.getIssuerX500Principal().equals(last.getSubjectX500Principal());
+    return chain.subList(0, chain.size() - (endsInRoot ? 1 : 0));
+  }
+
+  private static void requireInDate(X509Certificate one, String name) throws CertificateException {
+    try {
+      one.checkValidity();
+    } catch (CertificateExpiredException _) {
+      throw new CertificateExpiredException(name + " expired at " + one.getNotAfter().toInstant());
+    } catch (CertificateNotYetValidException _) {
+      throw new CertificateNotYetValidException(
+          name + " is valid only from " + one.getNotBefore().toInstant());
+    }
   }
 
   /** Clients refuse others. */
@@ -82,7 +108,7 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
     }
   }
 
-  private static void requireInOrder(List<X509Certificate> chain) throws CertificateException {
+  private static void requireInOrder(List<X509Certificate> chain) throws GeneralSecurityException {
     for (int i = 0; i + 1 < chain.size(); i++) {
       X509Certificate one = chain.get(i);
       if (!one.getIssuerX500Principal().equals(chain.get(i + 1).getSubjectX500Principal())) {
@@ -90,7 +116,27 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
             "%s must be followed by its issuer, %s"
                 .formatted(one.getSubjectX500Principal(), one.getIssuerX500Principal()));
       }
+      try {
+        one.verify(chain.get(i + 1).getPublicKey());
+      } catch (InvalidKeyException | SignatureException _) {
+        throw new CertificateException(
+            "%s is followed by a certificate of %s with another key than signed it"
+                .formatted(one.getSubjectX500Principal(), one.getIssuerX500Principal()));
+      }
     }
+  }
+
+  /** Changes when any of the files does, whatever their times say. */
+  static long stampOf(Path... files) {
+    var sum = new CRC32C();
+    for (Path file : files) {
+      try {
+        sum.update(Files.readAllBytes(file));
+      } catch (IOException _) {
+        sum.update(0);
+      }
+    }
+    return sum.getValue();
   }
 
   X509Certificate certificate() {
@@ -136,6 +182,9 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
     var parts = new ArrayList<>();
     // The parser skips a part that begins within a line: after a byte order mark, or another's end.
     String text = Files.readString(file, ISO_8859_1).replace("-----BEGIN ", "\n-----BEGIN ");
+    if (text.indexOf(0) >= 0) {
+      throw new IOException(file + " is not all text in PEM: some of it may be DER or UTF-16");
+    }
     try (var pem = new PEMParser(new StringReader(text))) {
       for (Object part = pem.readObject(); part != null; part = pem.readObject()) {
         parts.add(part);

@@ -15,7 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -117,9 +117,9 @@ public final class NodeTls {
     }
   }
 
-  /** The one in use, if clients are shown another than the node's own. */
-  public Optional<X509Certificate> companyCertificate() {
-    return company == null ? Optional.empty() : Optional.of(facing.shown.certificate());
+  /** Those in use whose ends shut clients out, if they are shown others than the node's own. */
+  public List<X509Certificate> companyCertificates() {
+    return company == null ? List.of() : Identity.dated(facing.shown.chain());
   }
 
   SslContext peerServer() {
@@ -131,7 +131,7 @@ public final class NodeTls {
   }
 
   private long stamp() {
-    return authority.lastModified() * 31 + identity.lastModified();
+    return Identity.stampOf(authority.toPath(), identity.toPath());
   }
 
   private Loaded load() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Refusal;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,8 @@ class CompanyCertificateFilesTest {
   @ValueSource(
       strings = {
         "cat mid root >>cert",
+        "openssl x509 -in mid -trustout >>cert; cat root >>cert",
+        "cat mid >>cert; openssl x509 -in root -key root.key -days 0 >>cert; sleep 1",
         "printf %s \"$(cat cert)\" \"$(cat mid)\" \"$(cat root)\" >all; mv all cert",
         "cat mid root >>cert; sed -i '1s/^/\\xef\\xbb\\xbf/; s/$/\\r/' cert key"
       })
@@ -67,6 +70,11 @@ class CompanyCertificateFilesTest {
         "10.0.0.1 | openssl pkey -in key -aes128 -passout pass:word -out new; mv new key | unencrypted",
         "10.0.0.1 | chain; cat root mid >>cert | CN=shop.example must be followed by its issuer, CN=mid",
         "10.0.0.1 | chain; cat cert cert mid >all; mv all cert | must be followed by its issuer",
+        "10.0.0.1 | chain; cp cert first; cp key first.key; unset signer; chain; cat first mid >cert; cp first.key key | CN=mid with another key",
+        "10.0.0.1 | chain; openssl req -new -key mid.key -subj /CN=mid -out ask; openssl x509 -req -in ask -CA root -CAkey root.key -days 0 >>cert; sleep 1 | CN=mid expired at",
+        "10.0.0.1 | chain; openssl x509 -in mid -outform DER >>cert | DER or UTF-16",
+        "10.0.0.1 | chain; iconv -t UTF-16 mid >>cert | DER or UTF-16",
+        "10.0.0.1 | chain; openssl crl2pkcs7 -nocrl -certfile mid >>cert | PKCS #7",
         "10.0.0.1 | make -newkey rsa:1024 | 2048 bits",
         "10.0.0.1 | make -newkey ec -pkeyopt ec_paramgen_curve:secp256k1 | P-256",
         "10.0.0.1 | make -newkey ed25519 | neither RSA nor ECDSA",
@@ -77,6 +85,14 @@ class CompanyCertificateFilesTest {
     assertThatThrownBy(after(change, host)::read)
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aRenewalIsNoticedThoughTheFilesKeepTheirTimes() throws Exception {
+    String fixTimes = "touch -d @1 cert key";
+    long first = after(fixTimes, "10.0.0.1").stamp();
+
+    assertThat(after(fixTimes, "10.0.0.1").stamp()).isNotEqualTo(first);
   }
 
   private CompanyCertificate after(String change, String host) throws Exception {
