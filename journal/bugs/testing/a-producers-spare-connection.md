@@ -4,6 +4,6 @@
 
 **Cause,** from the client's log and by reading. The producer was logging in at a further node when the key was withdrawn. A node now asks the issuer itself at its first login, so that can fail at once. Either refusal is right, but the test was about connections that are already open.
 
-**Fix.** It and its sibling for a replaced key now log in on a bare connection to each of the three nodes, and require each to refuse an append. A stock producer is still watched through an issuer's removal.
+**Fix.** It and its sibling for a replaced key now log in on a bare connection to each of the three nodes, and require each to refuse an append. So does the case of a removed issuer, which had the same race with a whole command's time to spare.
 
-**Checked by** a second model, from reading, which found it at least as strict about the server. It no longer shows which exception a stock producer gets when a key is withdrawn. The case of a removed issuer has the same race, with a whole command's time to spare.
+**Checked by** a second model, from reading, which found it at least as strict about the server. It no longer shows which exception a stock producer gets when a key is withdrawn. 

@@ -205,10 +205,10 @@ class TokenLoginTest extends LoginCluster {
       assertEachDenied(before);
       assertShutOut(producer(() -> old));
     }
-    var whileItIsAway = producer(() -> fresh);
-    send(whileItIsAway);
+    assertWrites(producer(() -> fresh));
+    List<Wire> whileItIsAway = logInAtEachNode(fresh);
     cluster.shredlog().run("auth", "remove", name, "--yes");
-    assertDenied(whileItIsAway);
+    assertEachDenied(whileItIsAway);
     assertShutOut(producer(() -> fresh));
   }
 

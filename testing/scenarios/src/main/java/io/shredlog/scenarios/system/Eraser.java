@@ -81,7 +81,9 @@ final class Eraser {
     if (!isLitigating() && !resting && !stopped) {
       lawsuit = new Lawsuit(site, lawsuits++);
     }
-    return lawsuit == null || lawsuit.hasEnded() ? Futures.done() : lawsuit.proceed();
+    return lawsuit == null || lawsuit.hasEnded()
+        ? Futures.done()
+        : lawsuit.proceed().thenAccept(_ -> {}).exceptionallyCompose(this::acceptLossIfTold);
   }
 
   private boolean isLitigating() {
