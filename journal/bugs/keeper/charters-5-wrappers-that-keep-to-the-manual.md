@@ -6,6 +6,6 @@
 
 **Cause.** `Rewrapper.CALL_TIMEOUT` is 25 s, for two calls of up to 30. `CommandWrapper.run` waits for the end of both streams.
 
-**The bug is still open.** Proposed: have the command start the wrapping and then poll. After a wrapper's exit, wait one second for its streams.
+**latches-10 is fixed.** `CommandWrapper` takes what has come on both streams while it waits for the exit, and once more after it. Waiting a second for the streams' ends was proposed, but a starved reader could then have cut a key short. `CommandWrapperTest.itMayLeaveAProgramRunningThatHasItsStreams` is the test.
 
-**Test.** `testing/bugs/keeper/charters-5.py` and `testing/bugs/keeper/latches-10.py` are expected to fail.
+**charters-5 is still open.** Proposed: have the command start the wrapping and then poll. `testing/bugs/keeper/charters-5.py` is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** `Bodies` counts a request by its bytes, and `AuditedCall` copies and records it before the handler has checked anything.
 
-**The bug is still open.** Proposed: `Bodies` checks once, before the audit record: at most 300,000 tokens, 200 characters for a `ref`, and 64 KiB for other members on routes that need no `admin`.
+**Fix.** On a route that needs no administrator, `Bodies` counts a large request's tokens before it builds anything of them, and refuses over 300,000. `AuditedCall` refuses such a route's request, before it is recorded, if a value that the trail would keep has over 16,000 characters. That covers a release's `ref` in the ledger too.
 
-**Test.** `testing/bugs/node/latches-4.py` and `testing/bugs/node/latches-5.py` are expected to fail.
+An administrator's routes keep their sizes, since lists of offsets and backups' catalogues are long.
+
+**What is left.** Many requests still add to the trail without end, at up to 16,000 characters a value. A list is charged by its bytes, and not by the objects that it becomes, which for one request are about 15 MB at most.
+
+**Tests.** `BodiesTest.aListIsCountedBeforeItIsRead` and `AuditedLoginsTest.onlyAnAdministratorsRouteRecordsAVeryLongValue`.

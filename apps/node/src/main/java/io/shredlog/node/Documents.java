@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -50,6 +51,20 @@ public final class Documents {
 
     public ObjectMapper mapper() {
       return this == CBOR ? Cbor.MAPPER : Documents.JSON;
+    }
+
+    /** Whether a body has more values, names and brackets than that. It keeps none of them. */
+    public boolean hasMoreTokensThan(int most, byte[] body) {
+      try (JsonParser parser = mapper().createParser(body)) {
+        for (int seen = 0; parser.nextToken() != null; ) {
+          if (++seen > most) {
+            return true;
+          }
+        }
+        return false;
+      } catch (JacksonException e) {
+        throw wrong("The request", e);
+      }
     }
 
     /** A request's body. */

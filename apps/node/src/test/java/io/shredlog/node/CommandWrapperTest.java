@@ -40,6 +40,14 @@ class CommandWrapperTest {
   }
 
   @Test
+  void itMayLeaveAProgramRunningThatHasItsStreams() {
+    String helper = "while [ -d \"$PWD\" ]; do sleep 0.1; done &";
+    var wrapper = wrapper(CommandWrapper.USUAL_LIMIT, "sh", "-c", helper + " sleep 0.2; cat");
+
+    assertThat(wrapper.wrap(KEY).join()).isEqualTo(KEY);
+  }
+
+  @Test
   void aProgramThatIsMissingOrHangsFails() {
     Duration limit = Duration.ofSeconds(1);
 

@@ -1,19 +1,42 @@
 package io.shredlog.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditedLoginsTest {
   private final SimWorld world = new SimWorld(6);
   private final NodeContext node = new SimCluster<>(world, _ -> true).context(1);
+
+  record Noted(String ref) {}
+
+  @Test
+  void onlyAnAdministratorsRouteRecordsAVeryLongValue() {
+    var request = new Noted("x".repeat(16_001));
+    var forOfficers = Route.action("note", "Note it.", Grant.ERASE, Noted.class, Nothing.class);
+    var forAdmins = Route.action("remark", "Note it.", Grant.ADMIN, Noted.class, Nothing.class);
+    node.admin().serve(forAdmins, (_, _) -> CompletableFuture.completedFuture(Nothing.NOTHING));
+
+    assertThatThrownBy(() -> world.await(AuditedCall.call(node, "ada", forOfficers, request)))
+        .hasMessageContaining("ref has over 16,000 characters");
+    world.await(AuditedCall.call(node, "ada", forAdmins, request));
+
+    var trail =
+        world.await(node.admin().call("admin", AuditTrail.LIST, new AuditTrail.Position(0)));
+    assertThat(trail.events()).map(AuditTrail.Event::operation).containsOnly("remark");
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Budget;
 import io.shredlog.env.FairRoom;
@@ -13,6 +14,7 @@ import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Rpc;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.node.Documents.Encoding;
 import java.io.ByteArrayInputStream;
@@ -35,6 +37,10 @@ import tools.jackson.core.JacksonException;
 final class Bodies {
   private static final int SMALL = 64 << 10;
   private static final int LARGEST = 32 << 20;
+
+  /** A token of one byte is read into an object of 50. The longest list of ids fits. */
+  private static final int MOST_TOKENS = 300_000;
+
   private static final long MOST_DISCARDED = 1L << 30;
   private static final long PATIENCE_SECONDS = 20;
 
@@ -190,6 +196,13 @@ final class Bodies {
       byte[] body =
           new SequenceInputStream(new ByteArrayInputStream(start), in).readNBytes((int) length + 1);
       requireSmall(body.length, largest);
+      if (route.grant() != Grant.ADMIN
+          && !LARGE.contains(route)
+          && encodingOf(exchange).hasMoreTokensThan(MOST_TOKENS, body)) {
+        throw Refusal.invalid(
+            "A request has at most %,d values, and a list %,d ids. Send it in parts."
+                .formatted(MOST_TOKENS, ErasureRoutes.MOST_IDS));
+      }
       Q request = encodingOf(exchange).read(body, route.request());
       Held<Q> held = withRoomToAnswer(route, request, principal, claim);
       keptBytes = body.length;

@@ -19,6 +19,7 @@ import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Room;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.node.Documents;
 import java.io.ByteArrayOutputStream;
@@ -49,6 +50,18 @@ class BodiesTest {
   @Test
   void aLargeRequestOfUndeclaredLengthHoldsItsOwnSizeUntilItIsAnswered() throws Exception {
     assertHolds(BackupRoutes.LIST, BODY, Budget.ADMIN_REQUESTS, BODY.length);
+  }
+
+  @Test
+  void aListIsCountedBeforeItIsRead() throws Exception {
+    Function<Integer, byte[]> listOf =
+        ids -> ("{\"ids\":[" + "7,".repeat(ids - 1) + "7]}").getBytes(UTF_8);
+    byte[] longest = listOf.apply(ErasureRoutes.MOST_IDS);
+    assertHolds(ErasureRoutes.ERASE, longest, Budget.ADMIN_REQUESTS, longest.length);
+
+    assertThatThrownBy(
+            () -> assertHolds(ErasureRoutes.ERASE, listOf.apply(300_000), Budget.ADMIN_REQUESTS, 0))
+        .hasMessageContaining("at most 300,000 values");
   }
 
   @Test

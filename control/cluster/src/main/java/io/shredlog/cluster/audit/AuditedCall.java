@@ -121,6 +121,9 @@ public final class AuditedCall {
   /** The rest of a longer value follows in events of its own. */
   private static final int LONGEST_DETAIL = 100_000;
 
+  /** The longest value that is recorded for a route which needs no administrator. */
+  private static final int LONGEST_BY_OTHERS = 16_000;
+
   private final NodeContext node;
   private final String principal;
   private final String operation;
@@ -146,7 +149,13 @@ public final class AuditedCall {
           if (SHOWN.contains(name)
               || value.isBoolean()
               || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
-            show(name, value.isString() ? value.asString() : value.toString());
+            String text = value.isString() ? value.asString() : value.toString();
+            if (text.length() > LONGEST_BY_OTHERS && route.grant() != Grant.ADMIN) {
+              throw Refusal.invalid(
+                  "The request's %s has over %,d characters, and would be kept for ever. Shorten it."
+                      .formatted(name, LONGEST_BY_OTHERS));
+            }
+            show(name, text);
           } else if (HASHED.contains(name) && !value.isNull()) {
             show(name + "_sha256", hashesOf(value));
           } else if (value.isArray()) {
