@@ -8,6 +8,4 @@
 
 **latches-7 is fixed.** `BoundedReader` refuses a string that would pass 32,767 bytes when encoded again. Refusing all bad UTF-8 would break clients that commit binary notes. The test is `MessagesTest`.
 
-**latches-8 is fixed.** If a request or its reply has keyed lists, which `Messages` reads from Kafka's own classes, each list may have 10,000 entries and the request 100,000 fields. The reply counts too, since a plain list of names that collide would fill it. The test is in `MessagesTest`.
-
-**What is left.** A request at those limits whose keys all collide still costs their square, which is 576 times less for each list than the finder's.
+**latches-8 is still open.** The proposal was to allow 10,000 entries a list in requests that have keyed lists. We built that, and it fails: 10,000 equal names were still being decoded after nine minutes. Equal keys cost their **cube**, since the last entry makes the list grow, and each entry that it moves seats all the others again. So the keys themselves must be judged before Kafka's classes get them, for the reply's lists too. `testing/bugs/kafka-protocol/latches-8.py` is expected to fail.

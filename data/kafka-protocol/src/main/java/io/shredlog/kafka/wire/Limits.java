@@ -36,14 +36,6 @@ public record Limits(
   /** How many numbers and lengths one request may hold, which bounds the objects it decodes to. */
   static final int FIELDS = 500_000;
 
-  /**
-   * The same, and the longest list, if the request or its reply has keyed lists. Kafka's classes
-   * probe those linearly, so keys that collide cost their square.
-   */
-  static final int FIELDS_IF_KEYED = 100_000;
-
-  static final int ENTRIES_IF_KEYED = 10_000;
-
   /** A connection stops reading while this many of its requests are unanswered. */
   static final int PIPELINED_REQUESTS = 64;
 

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.MessageUtil;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
@@ -28,26 +27,6 @@ class MessagesTest {
   void soIsAClientId() {
     assertThat(clientIdOf(10_922)).hasSize(10_922);
     assertThatThrownBy(() -> clientIdOf(10_923)).isInstanceOf(BadRequestException.class);
-  }
-
-  @Test
-  void aListIsShortIfItsKeysOrThoseOfItsReplyCouldCollide() {
-    assertThat(decodeList(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 10_000, 4)).isNotNull();
-    assertThatThrownBy(() -> decodeList(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 10_001, 4))
-        .hasMessageContaining("10001");
-    assertThat(decodeList(ApiKeys.DELETE_GROUPS, 0, 10_000, 0)).isNotNull();
-    assertThatThrownBy(() -> decodeList(ApiKeys.DELETE_GROUPS, 0, 10_001, 0))
-        .hasMessageContaining("10001");
-    assertThat(decodeList(ApiKeys.DESCRIBE_GROUPS, 0, 100_000, 0)).isNotNull();
-  }
-
-  /** A request that is one list, whose entries are all one name and so many zeros. */
-  private static AbstractRequest decodeList(ApiKeys key, int version, int entries, int zeros) {
-    ByteBuffer frame = ByteBuffer.allocate(4 + entries * (3 + zeros)).putInt(entries);
-    while (frame.hasRemaining()) {
-      frame.putShort((short) 1).put((byte) 'x').put(new byte[zeros]);
-    }
-    return Messages.decode(new RequestHeader(key, (short) version, "app", 1), frame.flip());
   }
 
   private static String clientIdOf(int badBytes) {
