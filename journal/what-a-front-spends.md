@@ -87,3 +87,19 @@ Not built: placing a leader's partitions on the same few followers, which would 
 ## What stands in the way
 
 Of a log machine's four cores in the backfill, about 1.3 seal and audit. The tunnel takes 0.65, the host 0.3, fetches 0.4, and shipping 0.2, and those go with bytes and fetches. Appends with all their packets and syncs take 0.25.
+
+## The changes together
+
+**Do this release's changes to fetches, retirement, the backfill and the transport work together on real links?** It is cheaper to find out on the twelve than on the stand-in.
+
+**They do: `24d2b08b7` passed every gate, though that on lag by only 5 ms.** These were other machines, so small differences mean nothing.
+
+| | `c4fd8e91d`, with paced answers | `24d2b08b7` |
+|---|---|---|
+| Hosts took of the log machines | 9% | 12% |
+| **Seconds:** backfill and audit + cutover + retirement | **115.8:** 85.8 + 8.5 + 21.4 | **106.3:** 88.3 + 9.2 + 8.7 |
+| Append p50; p99; lag p99, ms | 84; 397; 688 | 96; 610; 995 |
+| Core-µs an event | 33.6 | 31.9 |
+| The longest pause, ms | 71 | 148 |
+
+The first build's machines then became four fronts and seven stores, under a third of that load, and a zone was cut off for 30 s in the backfill. No rule was broken, and the appends' p99 was 4.1 s in the worst ten seconds.

@@ -10,6 +10,16 @@
 
 That alone brought [zones-1](../cli/zones-1-producer-dials-its-old-leader.md) partly back, and failed its test: a producer asks nobody for metadata while it dials its silent leader, and those dials now grew. So it also rests 150 ms between dials, which is longer than between questions.
 
+The finder's script ran again on four cores, not six, so the clients had only one. With five busy loops both settings passed it. With eight, even Kafka's defaults miss its 13 s, since the logins alone need longer of a ninth of a core.
+
+| eight busy loops; each run | connections for 312 clients | seconds in which over a tenth of the consumers got nothing |
+|---|---|---|
+| As before | 1,284; 1,396; 1,378 | 11; 22; 22 |
+| **Now** | **535; 687; 495** | **18; 17; 18** |
+| Kafka's defaults | 339; 312 | 18; 15 |
+
+So the waste is mostly gone, and what is left is the node's own speed.
+
 **Cost.** This is the Java client's own network code on a simulated clock, 500 times. Its leader is silent, and so are the first nodes that it asks. With a zone of four lost, one client in 4, 16 and 64 meets each column.
 
 | seconds until it dials another: median; longest | after one silent node | two | three |
