@@ -12,6 +12,7 @@ A stall did further harm. Every reader that was behind got an even share of the 
 - A follower notes who is at the tail, from the positions that its leader shares.
 - Anyone is only late who is within ten minutes of appends of the log's end, or of what retention has deleted, outside migrated history. That goes by the rate of the last 10 s, which any node knows half a second after the first fetch.
   One that has come from migrated history stays a replay up to the tail. Without that, the main job's replay went before the backfill once it passed the marker, and the score fell to 0.92 to 0.95 in three pairs.
+- Late pages go to the hindmost first, and more readers are now late. So those within a minute of the end have a queue of their own.
 - A reader whose last answer nearly filled its share divides the room only with others like it.
 
 Going by the events' age was rejected: history that has just been loaded would be replayed ahead of background work, with no read-ahead, though no tail runs away from its reader.

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +114,23 @@ class LateReadersTest {
 
     assertThat(LogWorld.events(migrating.fetch("replay", marker))).isEmpty();
     assertThat(LogWorld.events(migrating.fetch("newcomer", marker))).isNotEmpty();
+  }
+
+  @Test
+  void oneThatIsSecondsLateDoesNotWaitForThoseThatAreMinutesLate() {
+    IntStream.range(0, 20).forEach(_ -> append(3000));
+    log.fetch("near", sent.size());
+    log.world.runFor(Duration.ofSeconds(11));
+    append(3000);
+    log.world.runFor(Duration.ofSeconds(5));
+    Partitions leader = log.partitions(log.leader());
+    var far =
+        IntStream.range(0, 12)
+            .mapToObj(n -> leader.fetch(LogWorld.fetchOf("far-" + n, 3000L * n, 1000, true)))
+            .toList();
+
+    assertThat(LogWorld.events(log.fetch("near", 60_000))).isNotEmpty();
+    assertThat(far).filteredOn(Future::isDone).hasSizeLessThan(6);
   }
 
   private void assertCatchesUpBesideAppends(Follower reader) {

@@ -21,6 +21,7 @@ final class TailWindow {
 
   private long start;
   private long tailStart;
+  private long nearStart;
   private int sweepsSeen = -1;
 
   // From the first on, a reader is late whatever is known of it, and between the other two.
@@ -41,6 +42,7 @@ final class TailWindow {
     // By the present rate, which a new leader or a restarted node knows within a sweep.
     sweepsSeen = Math.min(sweepsSeen + 1, SWEEPS);
     long recentOffsets = (ends[0] - ends[SWEEPS]) * LATE_SWEEPS / Math.max(1, sweepsSeen);
+    nearStart = Math.min(start, ends[0] - recentOffsets / 10);
     historyEnd = state.boundary(state.generation());
     recentStart = Math.min(start, Math.max(historyEnd, ends[0] - recentOffsets));
     expiringEnd = state.expiredOffset() == 0 ? 0 : state.expiredOffset() + recentOffsets;
@@ -54,6 +56,11 @@ final class TailWindow {
   /** Nobody who reads from here on is replaying. */
   long start() {
     return start;
+  }
+
+  /** Whether an offset is within a minute of appends of the end. */
+  boolean isNear(long offset) {
+    return offset >= nearStart;
   }
 
   boolean isMigrated(long offset) {
