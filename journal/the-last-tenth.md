@@ -51,4 +51,4 @@ Partitions that are not the longest still have their live events' audits, and ov
 
 - **We expected to need more lending.** A loan sends a range each way, which on these machines costs over half of what it saves.
 - **The first simulation showed no gain at all,** to a tenth of a second. Its nodes each had a zone of their own, and the planner had put them in [fixed threes](hundreds-of-machines.md#fixed-threes) again: it took equally full nodes in a changing order only within a zone.
-  Those seeds took 63 to 79 s. The first row above has that mended, before and after.
+  Those seeds took 63 to 79 s. With six zones or more, the zones now take such turns too (`PartnersTest`), and the first row above has that on both sides. As before, it makes more sets of three whose loss loses data. Placements that exist stay as they are.

@@ -87,6 +87,9 @@ public final class Planner {
   private final Set<String> awaitedZones = new TreeSet<>();
   private final boolean keepsApart;
 
+  /** Whether there are zones enough to form separate threes, so that they too must take turns. */
+  private final boolean mixesZones;
+
   /**
    * {@code silent}, full and draining nodes get nothing new, unless a new group can't do without
    * them.
@@ -126,8 +129,9 @@ public final class Planner {
       }
     }
     rows.all(Placement.TABLE).stream().filter(p -> p.kind() == kind).forEach(p -> count(p, 1));
-    keepsApart =
-        enrolled.stream().filter(this::keepsItsZone).map(this::zone).distinct().count() >= REPLICAS;
+    long zones = enrolled.stream().filter(this::keepsItsZone).map(this::zone).distinct().count();
+    keepsApart = zones >= REPLICAS;
+    mixesZones = zones >= 2 * REPLICAS;
   }
 
   /** A drain that has yet to end must not itself be what lets its replicas double another zone. */
@@ -445,7 +449,7 @@ public final class Planner {
     Predicate<NodeId> suits = id -> !aside.contains(id) && hasRoom.test(id);
     return pools.values().stream()
         .flatMap(pool -> pool.stream().filter(suits).findFirst().stream())
-        .sorted()
+        .sorted(mixesZones ? emptiestFirst() : Comparator.naturalOrder())
         .toList();
   }
 
