@@ -3,7 +3,6 @@ package io.shredlog.migration.history;
 import static java.util.stream.Collectors.toSet;
 
 import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -34,7 +33,7 @@ public final class RangeScanner {
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration ALARM_AFTER = Duration.ofSeconds(20);
   private static final long USUAL_BYTES_PER_SECOND = 8 << 20;
-  private static final int FETCHES_AT_ONCE = 6;
+  private static final int FETCHES_AT_ONCE = 4;
   private static final int READS_AT_ONCE = 2;
   private static final int FILES_PER_TICK = 2000;
   private static final int MOST_TICKS_PER_ROUND = 10;
@@ -102,9 +101,6 @@ public final class RangeScanner {
   }
 
   private CompletableFuture<Void> fetch(Held held) {
-    if (syncs.putsOffThirdCopies()) {
-      return Futures.done();
-    }
     return shipping
         .obtain(held.history, held.file)
         .exceptionally(

@@ -39,12 +39,9 @@ public final class RangeTransfer {
   private final Downloads downloads;
   private final Map<FileOf, CompletableFuture<Void>> pulls = new HashMap<>();
   private final PullQueue<Pull> queued;
-  private final Syncs syncs;
-  private int turn;
 
   public RangeTransfer(Env env, Loop loop, Histories histories, Syncs syncs) {
     this.env = env;
-    this.syncs = syncs;
     var parts = new PeerParts(env, loop, histories);
     this.downloads = new Downloads(env, parts, syncs);
     this.queued = new PullQueue<>(parts::roundTripNanos);
@@ -63,11 +60,7 @@ public final class RangeTransfer {
     var majority = new CompletableFuture<List<NodeId>>();
     var holders = new ArrayList<NodeId>();
     var answers = new ArrayList<CompletableFuture<Void>>();
-    var offered = new ArrayList<>(members.all());
-    if (syncs.putsOffThirdCopies() && offered.size() == 3 && offered.remove(env.self())) {
-      offered.set(turn++ & 1, env.self());
-    }
-    for (NodeId member : offered) {
+    for (NodeId member : members.all()) {
       answers.add(
           env.rpc()
               .call(member, OFFER, new FileOf(history.group(), file), OFFER_TIMEOUT)
