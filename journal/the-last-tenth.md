@@ -43,7 +43,7 @@ Each node's look-ups took their turns at a speed of its own, which varied by 30%
 | 3 fronts and 9 stores, 18 partitions of 8 | 12.8, 16.5; 14.5, 19.5; 13.4, 17.8; 16.0, 19.2 | 10.7, 12.4; 11.7, 13.5; 10.6, 12.7; 12.8, 14.6 |
 | 12 nodes, 60 partitions of 8 | 9.6, 11.8; 11.2, 13.1; 10.1, 11.9; 11.5, 14.5 | The same, within 0.1 |
 
-Twelve real log nodes had no tail before the change either. Nearly every pair of them shares a partition.
+Twelve real log nodes had no tail before the change, and have none now: 8.3 s of 85.8, and on other machines 9.2 of 88.3. The stand-in had not been run again when this was written.
 
 Partitions that are not the longest still have their live events' audits, and overdue tasks. A node asks about one of those between two ranges, so many partitions behind a long round trip can't take all of its slots.
 
