@@ -27,9 +27,13 @@ A heap of 512 MB makes this happen at 24,000 appends a second. These are single 
 | `SurvivorRatio=3` | 4, 6 | 8, 12 | 2.6, 2.5 |
 | Both | 10, 1 | 20, 2 | 4.1, 2.3 |
 
-**The launcher sets a reserve of 30,** so that 15% of the heap stays free until the old generation has 70%. The young one shrinks instead.
+**The launcher sets a reserve of 35,** so that a sixth of the heap stays free until the old generation has 65%. The young one shrinks instead.
+More is not always safer: once the old generation reaches into the reserve, G1 gives eden half of the reserve whatever is free.
 
-We first chose 40, to be safe, and the small heap then had 2, 3 and 4 full collections, against 1, 2 and 1. Once the old generation reaches into the reserve, G1 gives eden half of the reserve whatever is free. So a larger one runs out sooner.
+| full collections, with a reserve of | 30 | 35 | 40 |
+|---|---|---|---|
+| On each node with the small heap, three fifths of which is live | 1, 2, 1; 0, 0, 0 | 1, 1, 1 | 2, 3, 4 |
+| At `machine` size, in six runs | 1, with 6 million events | Not run | 0, with 4 million |
 
 A page is now kept only for the views that have yet to pass it, and a copy only for its own filter's readers. A reader that has disconnected keeps nothing. A whole crowd that lags still fills the room, as it should: each would otherwise open the same events again.
 
