@@ -30,4 +30,13 @@ We expected a new version of the manifest, and members that tell an old cluster 
 
 A restore and a search make the same split batches that the backup used to, so nothing after that step has changed.
 
-**Cost.** A restore or a search now does the conversion, which is about 2 CPU-s for a million events.
+## Measured
+
+The same benchmark, in turn on three shared cores, with only the backup's jar changed. We didn't run 0.5.0 beside them.
+
+| | converted | copied |
+|---|---|---|
+| The servers' CPU-s | 8.2; 8.5; 7.5 | 6.5; 4.9; 4.8 |
+| Seconds | 4.7; 4.7; 4.3 | 4.4; 3.3; 3.8 |
+
+**Cost.** A restore or a search now does the conversion, which by the profile is about 2 CPU-s for a million events.
