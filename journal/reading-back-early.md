@@ -36,4 +36,6 @@ The readings share `Syncs`' turns, so they slow down when appends' syncs do. Onl
 **Retirement is as quick as 0.6.0's again, but on one disk not all of that is gained.** Cutovers were slower in two runs, probably because their syncs waited behind what was left to read. The percentiles are over a shorter clock, with fewer quiet seconds in it.
 The bytes must be read some time, so only a disk with time to spare hides them. The stand-in's were 15% busy.
 
+On 12 real log machines with 100 million events they were hidden. Retirement's checks took 19.0 s before and 2.3 s after, all of that for the proofs of keys, and the backfill 85.7 and 88.3 s. That is one run each, on different machines.
+
 The trial differed by one line, which passed over a partition's files until all its ranges were settled.

@@ -33,13 +33,13 @@ These three waited for the slowest of several, and needn't have. The figures are
 
 No survey counts for longer than before. The keepers' whole images are what the slow way relies on, so [the delta file](a-cutover-by-the-millisecond.md) is still trusted only if every keeper has it. A keeper whose disk is slow now makes one write for all who queued behind the last.
 
-None of these changes a run in which no machine is slow, and **we have not timed them on real machines.**
+**No gain has been shown on real machines.** In one run with them, on 12 other log machines whose hosts were busier, a `sealed` cutover added 16 to 19 ms in place of 8, and all took 9.2 s. Surveys were slower too, at 21 to 31 ms, so we suspect the log nodes, but have not ruled out the keepers' whole images.
 
 ## What stands in the way
 
 - **A slow log node still holds up each `sealed` cutover by its answer's time.** Only its word, or its lease's end, shows that it gives that consumer no more plaintext. It could promise ahead to ask before each such fetch, but that puts the controller on the path of fetches for as long as a cutover lasts, which may be days. An operator who names several consumers in one request waits once.
 - **The benchmark still tells every checker of each `sealed` cutover first,** which took 4 to 8 s of the stand-in. Telling them sooner would let one accept the sealed form too early. A checker could note when it first saw that form, and be judged later against a bound on its clock. That would be as strict, but it compares clocks, which the checker never does. Neither was built.
-- **Deleting** took 1.0 to 2.2 s at `machine` and 2.1 s on the 12 machines, and was not changed. It can't begin before the last consumer has moved and the proofs are in.
+- **Deleting** took 1.0 to 2.2 s at `machine` and 2.1 s on the 12 machines, and was not changed. In that later run it took 6.0 s, for one machine whose syncs took four times as long as the others', and whose logs each took 570 ms against 200. [Its pieces](deleting-in-pieces.md) were probably at their smallest. Deleting can't begin before the last consumer has moved and the proofs are in.
 
 ## The key shards' proofs
 
