@@ -27,6 +27,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Empty, old and damaged disks](forgetful-disks.md)
 - [Keeping read-back times across a restart](read-back-times.md)
 - [Keeping the Raft thread off the disk](busy-logs.md)
+- [Keeping two foundings of a cluster apart](one-founding.md)
 - [One journal for all partitions' syncs](shared-sync.md)
 - [One write or two](one-write-or-two.md)
 - [Saving what has been deleted](saving-deletions.md)
@@ -73,6 +74,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Searching every row](searching-every-row.md)
 - [Shares under a KMS](shares-under-a-kms.md)
 - [Stand-ins, and repeats that wait](stand-ins-and-repeats.md)
+- [Storms, and nodes that are slow to follow them](storms-and-slow-nodes.md)
 - [Tallies](tallies.md)
 - [The erasure topic is a sealed stream whose people are days](erasure-topic.md)
 - [The master key is a puncturable tree](master-key-that-forgets.md)
@@ -108,6 +110,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Holding appends while a leader is late](holding-late-appends.md)
 - [Keeping ciphertext out of the compressor](split-batches.md)
 - [Leaving room for appends](leaving-room-for-appends.md)
+- [One judge of the disk](one-judge-of-the-disk.md)
 - [One loop for fetches, and a quick lane](fetch-lanes.md)
 - [Pacing appends once](rounds.md)
 - [Reading a batch that is too large to decode](large-batches.md)
@@ -115,9 +118,11 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Rounds that follow packets](counting-packets.md)
 - [Serving a crowd: phases, pages from memory and cohorts](cohorts.md)
 - [Serving hundreds of consumers from one opening of the tail](shared-tail.md)
+- [Spreading a crowd's answers](spreading-answers.md)
 - [Storing appended batches as templated blocks](live-blocks.md)
 - [The aims for appends, one by one](the-aims-for-appends.md)
 - [The tail's open pages come from what the leader has just sealed](the-tails-pages.md)
+- [What an append waits for](an-appends-waits.md)
 
 ## Kafka's features and clients
 
@@ -160,11 +165,15 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [One shipment less, and other ways to make history cheaper](one-shipment-less.md)
 - [Read-backs, full collections, and the seconds that seal nothing](read-backs-and-full-collections.md)
 - [Reading blocks as fast as 0.1.0 read batches: a miss](reading-blocks.md)
+- [Reading new files back early](reading-back-early.md)
 - [Templated blocks](templated-blocks.md)
 - [The backfill's first seconds on two cores](the-backfills-first-seconds.md)
+- [The last tenth of a backfill](the-last-tenth.md)
 - [The part of the clock that seals nothing](the-part-that-seals-nothing.md)
+- [What a cutover waits for](what-a-cutover-waits-for.md)
 - [What a short run wastes](what-a-short-run-wastes.md)
 - [What binds the main job at `machine` size](what-binds-the-main-job.md)
+- [What holds the backfill's rate](what-holds-the-backfills-rate.md)
 - [What one event of history costs](cost-of-an-event.md)
 - [What the backfill waits for on 99 machines](what-the-backfill-waits-for.md)
 - [Where an event of history goes](where-an-event-of-history-goes.md)
@@ -173,6 +182,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 
 - [An estate moves as two jobs in the metadata, over one set of clients for each source](moving-an-estate.md)
 - [An import vouches for the source's history and for each group's position](vouching-for-an-import.md)
+- [Blocks in backups](blocks-in-backups.md)
 - [Namesakes never merge](namesakes-never-merge.md)
 - [Not reading the last backup](trusting-the-store.md)
 - [Partition leaders import with Kafka's own consumer, and check with a second one](importing.md)
@@ -200,12 +210,15 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Raft's packets, garbage, and the collectors again](raft-packets-and-garbage.md)
 - [Seven servers and their clients on two cores](small-machines.md)
 - [The command starts from a cache that the launcher makes on first use](command-start-up.md)
+- [The weight of background work on two cores](the-weight-of-background-work.md)
+- [What survives a young collection](what-survives.md)
 - [Why `small` became slower than 0.1.0](chatter-on-two-cores.md)
 - [Why two cores still miss the gate on lag](two-cores-in-0.6.0.md)
 
 ## Checks of the promises
 
 - [A hot tier of tests](a-hot-tier.md)
+- [A model of people](a-model-of-people.md)
 - [Checking the faster paths](checking-the-faster-paths.md)
 - [Checks of the fixes after 0.3.0](checks-after-0.3.0.md)
 - [Checks of the promises before 0.3.0](checks-before-0.3.0.md)
@@ -249,6 +262,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Faults at peak load, on real machines](faults-at-peak-load.md)
 - [Following the bottleneck to 300 machines](hundreds-of-machines.md)
 - [Getting the stand-in through its gates](the-stand-in.md)
+- [Nine hundred machines](nine-hundred-machines.md)
 - [Stores on real machines](stores-on-real-machines.md)
 - [The curve at 300 machines](the-curve-at-300.md)
 - [The first release on many machines](first-release-at-scale.md)
@@ -258,4 +272,5 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [The rack and the curve, just before release 0.4.0](the-rack-before-0.4.0.md)
 - [The stand-in on 128 cores, and through faults](the-stand-in-on-128-cores.md)
 - [Three times as much for each core: where we got to](the-rack.md)
+- [What a front spends on the live load](what-a-front-spends.md)
 - [Where the stand-in's time goes](where-the-stand-ins-time-goes.md)

@@ -24,6 +24,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## backup
 
 - [A backup's repeated beginning held erasures up for good](backup/a-repeated-beginning-held-erasures-up.md)
+- [A replica that missed `key-shard recover` handed out keys that it gave up](backup/leads-of-recoveries-and-takeovers.md)
 - [admitted-13: a backup failed if a migration began during it](backup/admitted-13-backup-overtaken.md)
 - [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
 - [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
@@ -162,7 +163,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-32: a takeover was refused at its end](backup/storm-32-takeover-refused-its-own-end.md)
 - [stress-1: one large batch made a backup that could never be restored](backup/stress-1-large-chunk.md)
 - [stress-2: a backup with 300,000 committed offsets could never be restored](backup/stress-2-many-offsets.md)
-- [strongrooms-2, strongrooms-4, strongrooms-3: a partition that awaits its backup in mid-migration passes for an empty one](backup/strongrooms-2-a-partition-that-awaits-its-backup.md)
+- [strongrooms-2, strongrooms-4, strongrooms-3: a partition that awaits its backup in mid-migration passed for an empty one](backup/strongrooms-2-a-partition-that-awaits-its-backup.md)
 - [tellers-2: after a takeover, `retention.bytes` deleted most of a migrated stream](backup/tellers-2-restored-history-over-its-size.md)
 - [tenants-3: a drill that was given a newer backup refused with a wrong cause](backup/tenants-3-a-drill-blamed-the-wrong-cause.md)
 - [The erasure topic's declarations outlived a takeover only by luck](backup/ledgers-lead-erasure-topic-declarations.md)
@@ -225,6 +226,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## cluster
 
 - [A removed node's id could be given out again](cluster/a-removed-nodes-id-was-given-out-again.md)
+- [A split vote of clocks was remembered as agreed](cluster/a-split-vote-of-clocks-was-remembered.md)
 - [access-6: a node that had just caught up refused a right token for good](cluster/access-6-denied-while-catching-up.md)
 - [access-7: `user add` could return while a cut-off node still denied the user](cluster/access-7-denied-after-user-add.md)
 - [access-8: `node vouch` was never recorded if the audit trail stayed away](cluster/access-8-vouch-not-recorded.md)
@@ -477,7 +479,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [verifiers-2: people became `erased` just as a node started on an old image](erasure/verifiers-2-erased-as-an-image-started.md)
 - [wards-7: one keeper's clock silenced `erasure-delayed`](erasure/wards-7-future-date-silenced-alarms.md)
 - [wharves-1: a list of 200,000 erasures takes 22 to 40 s in mid-backfill on four cores](erasure/wharves-1-a-slow-storm-in-mid-backfill.md)
-- [wrecks-3: an image that starts after its node's removal holds up no erasure](erasure/wrecks-3-image-of-a-removed-node.md)
+- [wrecks-3: an image that started after its node's removal held up no erasure](erasure/wrecks-3-image-of-a-removed-node.md)
 
 ## import
 
@@ -614,7 +616,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [final-4: transactions that had ended counted towards the limit](kafka-protocol/final-4-ended-transactions-took-a-place.md)
 - [final-7: under a quota, the generated settings stored events twice](kafka-protocol/final-7-a-quota-made-a-producer-repeat.md)
 - [flocks-1: a group that waited for its `--start` skipped what came meanwhile](kafka-protocol/flocks-1-events-skipped-while-waiting-for-a-start.md)
-- [floods-7: 300 new groups with a declared start stop every stream's appends](kafka-protocol/floods-7-many-new-groups-stop-appends.md)
+- [floods-7: 300 new groups with a declared start stopped every stream's appends](kafka-protocol/floods-7-many-new-groups-stop-appends.md)
 - [frames-1: a filtered kafkajs group's seek to the end sent it back to where it had joined](kafka-protocol/frames-1-seek-taken-for-a-reset.md)
 - [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
 - [gales-3: on a thin link, a consumer never advanced beside steady erasures](kafka-protocol/gales-3-slow-reader-beside-erasures.md)
@@ -774,6 +776,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## migration
 
+- [A recovered partition redid only the mismatches that it found first](migration/a-recovered-partition-redid-only-its-first-mismatches.md)
 - [A second migration's first backfill, begun as a redo, went on lending the quarantine key](migration/looms-leads-a-first-backfill-as-a-redo.md)
 - [admitted-3: replicas that had missed an abort passed an amended stream as sound](migration/admitted-3-replica-answered-before-the-abort.md)
 - [amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`](migration/amend-4-sealed-wrongly-by-0.2.0.md)
@@ -1069,7 +1072,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [ladders-3: a node with a full disk exited at its first start on a new release](raft/ladders-3-upgrade-on-a-full-disk.md)
 - [legatees-13: a cluster's first node would not mend a damaged file](raft/legatees-13-grown-group-stopped-on-damage.md)
 - [platters-1: keepers that had gone back to 0.6.0 were taken for old copies at the next upgrade](raft/platters-1-a-keeper-that-went-back-was-old.md)
-- [platters-3, -2: starts without mounts cost a recovery](raft/platters-3-starts-without-mounts.md)
+- [platters-3, -2: starts without mounts cost a recovery, or the cluster](raft/platters-3-starts-without-mounts.md)
 - [rescue-10: an upgrade from 0.1.0 during a backfill never became `healthy`](raft/rescue-10-lane-unknown-to-first-release.md)
 - [Serving a snapshot halted the node](raft/serving-a-snapshot-halted-the-node.md)
 - [storage-2: a restart just after a restore hid the rollback](raft/storage-2-restart-hides-rollback.md)
@@ -1199,6 +1202,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [joiners-2: the recorded upgrade waited for an erasure that could not finish](testing/joiners-2-upgrade-never-erased.md)
 - [seeds-1: the simulated operator didn't take the backup that it was asked for](testing/seeds-1-an-assignment-counted-after-the-backup.md)
 - [sweep-1 to sweep-3: checks that had lost their grip](testing/sweep-1-a-planted-fault-needed-luck.md)
+- [The simulator's lawsuit didn't follow a refusal's advice](testing/a-lawsuit-never-accepted-a-loss.md)
 
 ## transactions
 
