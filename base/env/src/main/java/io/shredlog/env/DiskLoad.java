@@ -14,7 +14,7 @@ public enum DiskLoad {
   BUSY(12),
 
   /** A new person's append waits for three syncs in turn, so a migration writes less. */
-  FULL(40),
+  FULL(25),
 
   /** That has not helped. The disk is short of bytes, so the journal writes fewer twice. */
   OVERRUN(100);

@@ -40,7 +40,7 @@ class DiskLoadTest {
     assertThat(DiskLoad.of(syncs)).isEqualTo(QUICK);
     assertThat(after(3000, 12)).isEqualTo(QUICK);
     assertThat(after(3000, 13)).isEqualTo(BUSY);
-    assertThat(after(3000, 41)).isEqualTo(FULL);
+    assertThat(after(3000, 26)).isEqualTo(FULL);
     assertThat(after(3000, 101)).isEqualTo(OVERRUN);
   }
 
@@ -54,9 +54,9 @@ class DiskLoadTest {
   @Test
   void slowSyncsCountAtOnceAndQuickOnesOnlyAfterSome() {
     after(3000, 3);
-    assertThat(after(280, 40)).isEqualTo(BUSY);
-    after(3000, 40);
-    assertThat(after(250, 5)).isEqualTo(BUSY);
+    assertThat(after(264, 24)).isEqualTo(BUSY);
+    after(3000, 24);
+    assertThat(after(250, 10)).isEqualTo(BUSY);
     assertThat(after(1000, 3)).isEqualTo(QUICK);
   }
 
