@@ -9,11 +9,14 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keyshards.Keys.Need;
+import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.sealing.KeyBatch;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,30 @@ class SlowShardTest {
     people.subList(0, 20).forEach(person -> keys.put(person, registry.create(leader, person)));
     registry.create(asker, people.get(20));
     strangers = people.subList(21, 31);
+  }
+
+  @Test
+  void smallQuestionsDoNotWaitForEarlierOnesToBeAnswered() {
+    var questions = new AtomicInteger();
+    world
+        .network()
+        .intercept(
+            (from, _, method, _) -> {
+              if (from.value() == asker && method.equals(LookupRequest.LIVE.name())) {
+                questions.incrementAndGet();
+                return ofMillis(200);
+              }
+              return ofMillis(0);
+            });
+    List<CompletableFuture<String>> fresh = new ArrayList<>();
+    for (String person : strangers) {
+      fresh.add(registry.ask(asker, Need.CREATE, person));
+      world.runFor(ofMillis(6));
+    }
+
+    assertThat(fresh).noneMatch(CompletableFuture::isDone);
+    assertThat(questions).hasValue(strangers.size());
+    fresh.forEach(key -> assertThat(world.await(key)).hasSize(64));
   }
 
   @Test

@@ -31,6 +31,12 @@ final class ShardQueue {
   private static final Duration AFTER_BULK_TRY = Duration.ofSeconds(2);
   private static final Duration LIVE_TRY = Duration.ofSeconds(1);
 
+  /**
+   * Appends' questions mostly name a few people, and take two syncs. Waiting for an earlier one to
+   * end would add up to as much again.
+   */
+  private static final int MOST_SMALL_IN_FLIGHT = 16;
+
   private final Env env;
 
   private final Leaders leaders;
@@ -44,6 +50,7 @@ final class ShardQueue {
   private final @Nullable ReplicaFallback detour;
   private int waitingIds;
   private int inFlight;
+  private int idsInFlight;
 
   ShardQueue(NodeContext node, int shard, LookupRequest.Kind kind, Urgency urgency) {
     this.env = node.env();
@@ -120,13 +127,20 @@ final class ShardQueue {
   }
 
   private synchronized List<PendingLookup> takeQuestion() {
-    if (waiting.isEmpty() || inFlight == LookupRequest.MAX_IN_FLIGHT) {
+    if (waiting.isEmpty() || !mayAsk()) {
       return List.of();
     }
     inFlight++;
     List<PendingLookup> asks = PendingLookup.takeQuestion(waiting);
     waitingIds -= PendingLookup.sizeOf(asks);
+    idsInFlight += PendingLookup.sizeOf(asks);
     return asks;
+  }
+
+  private boolean mayAsk() {
+    boolean forAppends = urgency == Urgency.LIVE && kind == LookupRequest.Kind.CREATE;
+    boolean small = forAppends && idsInFlight < LookupRequest.MAX_IDS;
+    return inFlight < (small ? MOST_SMALL_IN_FLIGHT : LookupRequest.MAX_IN_FLIGHT);
   }
 
   private PendingLookup takeFirst() {
@@ -149,14 +163,14 @@ final class ShardQueue {
   }
 
   private void answered(List<PendingLookup> asks, LookupResults answers) {
-    land(List.of());
+    land(asks, List.of());
     PendingLookup.answer(asks, answers, (_, _) -> true);
   }
 
   // Only the oldest ask set the time limit, so the others go round again with what time they have.
   private void failed(List<PendingLookup> asks, Refusal refusal) {
     int ended = refusal.retriable() ? 1 : asks.size();
-    land(asks.subList(ended, asks.size()));
+    land(asks, asks.subList(ended, asks.size()));
     asks.subList(0, ended)
         .forEach(
             ask ->
@@ -164,9 +178,10 @@ final class ShardQueue {
   }
 
   /** A question is no longer in flight, and some of its asks are first in the queue again. */
-  private void land(List<PendingLookup> again) {
+  private void land(List<PendingLookup> asks, List<PendingLookup> again) {
     synchronized (this) {
       inFlight--;
+      idsInFlight -= PendingLookup.sizeOf(asks);
       for (PendingLookup ask : again.reversed()) {
         waiting.addFirst(ask);
         waitingIds += ask.size();
