@@ -22,7 +22,7 @@ Two of them fed on themselves. `Rounds` answered slow appends with longer rounds
 | Shared thresholds, with each class's own average | Not built. The order of the cures would still depend on the averages. |
 | **One judge for each resource** | Chosen. `DiskLoad` has three steps, from the times that a node's fitness already kept. `Crowding` judges only cores. |
 
-`PatchChoice` is gone, and the journal yields only after a whole second, by when `DiskPace` is at its floor. `Rounds` only follows `Crowding`, so its exceptions for distance and for the disk went too. [The manual](../base/raft/load.md) has the result.
+`PatchChoice` is gone, and the journal yields only after a whole second, by when `DiskPace` is at its floor. `Rounds` only follows `Crowding`, so its exceptions for distance and for the disk went too. [The manual](../base/raft/load.md) has the result, in which the 40 ms [have become 25](an-appends-waits.md#the-beat-and-the-pace).
 
 `strained()` stays. Replays compete for cores and the disk alike, and nothing on an append's way reads it.
 

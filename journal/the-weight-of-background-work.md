@@ -51,6 +51,19 @@ Nice 12 for background work and chores, 14 for the optimising compiler, and 0 fo
 
 **The price is a backfill that takes up to a quarter longer,** since the live load spends some of its gain on smaller batches.
 
+## At full length
+
+**The gate is not yet safely met.** These are four runs of `--size small`, each on two cores of the same busy machine. The last had the same priorities on an earlier build, with timers.
+
+| | run 1 | run 2 | run 3 | run 4 |
+|---|---|---|---|---|
+| Seconds | 95 | 95 | 73 | 76 |
+| Append p50; p99, ms | 87; 1,524 | 85; 537 | 77; 623 | 80; 541 |
+| Lag p99, ms | **2,294** | 852 | **1,139** | 922 |
+
+Run 1 had a stall of 1.5 s as its first ranges were shipped, with the disk and key threads nearly idle. We suspect a lock that a background thread held while it loaded cold code: keepers' Raft loops were seen to wait 0.9 s for Jackson's cache of deserializers as they started.
+A watch on the Raft loops saw nothing like it in run 4, or in the first 35 s of three more backfills at nice 15.
+
 ## Wrong guesses
 
 - We first blamed the keepers' tallies, which were given up for the ledger in the worst seconds. That [made a bad second into four](an-appends-waits.md#tallies-that-were-given-up), but runs in which it never happened missed the gate too.
