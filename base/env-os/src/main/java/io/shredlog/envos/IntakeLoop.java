@@ -112,7 +112,8 @@ public final class IntakeLoop extends TurnLoop {
     long early = readAtNanos - System.nanoTime();
     if (early > 0) {
       if (!hasTasks()) {
-        LockSupport.parkNanos(early);
+        long timer = nextScheduledTaskDeadlineNanos();
+        LockSupport.parkNanos(timer == -1 ? early : Math.min(early, timer - ticker().nanoTime()));
       }
       return 0;
     }
