@@ -112,8 +112,7 @@ public final class IntakeLoop extends TurnLoop {
     long early = readAtNanos - System.nanoTime();
     if (early > 0) {
       if (!hasTasks()) {
-        long timer = nextScheduledTaskDeadlineNanos();
-        LockSupport.parkNanos(timer == -1 ? early : Math.min(early, timer - ticker().nanoTime()));
+        LockSupport.parkNanos(early);
       }
       return 0;
     }
