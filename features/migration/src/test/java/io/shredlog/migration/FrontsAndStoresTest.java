@@ -7,7 +7,6 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Room;
-import io.shredlog.migration.api.Step;
 import io.shredlog.migration.history.History;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
@@ -86,15 +85,17 @@ class FrontsAndStoresTest {
     Room tasks = quayside.cluster.context(leader).memory().room(Budget.BACKFILL);
     var held = new TreeSet<Long>();
 
-    quayside
-        .beginBackfill(0)
-        .awaitStatus(
-            status -> {
-              held.add(tasks.usedBytes());
-              return status.hasFinished(Step.BACKFILL);
-            });
+    sampleEvery(Duration.ofNanos(100_000), () -> held.add(tasks.usedBytes()));
+
+    quayside.backfill();
 
     assertThat(held).containsExactly(0L, 8L << 20);
+  }
+
+  /** An audit can begin and end between two looks at the status. */
+  private void sampleEvery(Duration period, Runnable look) {
+    look.run();
+    quayside.world.after(period, () -> sampleEvery(period, look));
   }
 
   private List<Integer> sealers() {
