@@ -276,3 +276,7 @@ These were other machines, so the run doesn't say whether the build is slower. W
 - We didn't find which partition was over a second behind when the clock stopped.
 
 No login failed in this run, or in two of a third of its size, with [the clients' new handler](bugs/kafka-protocol/gauges-1-a-right-password-refused.md).
+
+## The build for 0.7.0
+
+**With paced answers, an earlier read-back and a shorter tail for the backfill, does the stand-in pass every gate, and how near is it to 90 s?** [A third of it](what-a-front-spends.md#the-changes-together) passed, but has a third of the machines to be sick, and of the load on key shards and keepers. The layout and the command are the same.
