@@ -28,7 +28,7 @@ These are reckoned from the small runs, and written down beforehand.
 
 | suspect | why |
 |---|---|
-| A sick front or client machine | One of twelve log machines lost packets for 25 s. Among 52 such machines, one will probably do so on the clock, and a front has nearly 3% of the deliveries. |
+| A sick front or client machine | [The stand-in](where-the-stand-ins-time-goes.md#the-build-for-070) missed the gate on lag with five lossy machines of 36. One of twelve log machines lost packets for 25 s. A front has nearly 3% of the deliveries. |
 | The key shards | Each must make over 100,000 keys a second, where it has made 20,000. That is about 0.6 of its Raft loop. |
 | The keepers' and the controller's leaders | Each gets 4 or 5 calls a second from every node, or about 4,000, beside 4,000 to 12,000 readings of the clock from the fronts. |
 | The first seconds | Every store compiles on its one core, and makes its TLS connections to all shards at once. |

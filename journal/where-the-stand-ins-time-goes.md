@@ -280,3 +280,64 @@ No login failed in this run, or in two of a third of its size, with [the clients
 ## The build for 0.7.0
 
 **With paced answers, an earlier read-back and a shorter tail for the backfill, does the stand-in pass every gate, and how near is it to 90 s?** [A third of it](what-a-front-spends.md#the-changes-together) passed, but has a third of the machines to be sick, and of the load on key shards and keepers. The layout and the command are the same.
+
+**No. At `38134cf2c` it took 140.8 s, and missed the gate on lag, with a p99 of 1,130 ms.** It passed the others. No append was retried, no node was found slow, every event was read back right, and no plaintext was left.
+This is one run, on other machines than any before. The hosts took 12% of the log machines, 44% of one, and 35% of one client machine.
+
+**It took 140.8 s, or 11.0 times the limit of 12.8 s.** The limit is the longer of these two, and 3 ms for each of 300 cutovers:
+
+- Cores, 6.3 s: 300,000,000 events at 4 µs, on 192 cores less 2.7 for the live load.
+- Disks, 11.9 s: 1054 bytes an event on all replicas, live events too, at 26,726 MB/s. That is what the disks wrote for each busy second, when fullest.
+
+| phase, in seconds of the clock | began | half | 90% | all | the long tail |
+|---|---|---|---|---|---|
+| Sealing: log nodes | 0.0 | 105.8 | 107.8 | 115.0 | 7.2 |
+| Sealing: events | 0.0 | 54.5 | 92.4 | 108.3 | 15.8 |
+| Audit: events | 0.0 | 55.7 | 93.5 | 110.8 | 17.3 |
+| Cutover: consumers | 110.8 | 120.6 | 127.0 | 128.8 | 1.7 |
+| Retirement: log nodes | 128.8 | 134.1 | 138.1 | 140.8 | 2.7 |
+
+| request, ms | typical | slowest 1% | slowest |
+|---|---|---|---|
+| Append | 88 | 471 | 1,851 |
+| Append until delivered | 313 | 1,130 | 10,420 |
+| Cutover | 30 | 122 | 164 |
+| Erasure | 197 | 7,930 | 8,978 |
+
+| % of the log machines' cores | sealing to 90% | its tail, and the audit's | cutover to 90% | retirement to 90% | controller and keeper machines, sealing to 90% | key-shard machines, sealing to 90% |
+|---|---|---|---|---|---|---|
+| computing | 42 | 22 | 23 | 22 | 17 | 28 |
+| sending | 10 | 8 | 8 | 8 | 0 | 0 |
+| kernel, other programs | 26 | 22 | 22 | 22 | 19 | 18 |
+| on disk | 2 | 3 | 3 | 6 | 0 | 0 |
+| waiting: disk | 0 | 1 | 1 | 3 | 2 | 1 |
+| waiting: host | 12 | 12 | 10 | 9 | 3 | 5 |
+| waiting: pauses | 0 | 0 | 0 | 0 | 0 | 0 |
+| waiting: other machines | 2 | 31 | 0 | 0 | 0 | 0 |
+| waiting: replies or work | 6 | 1 | 32 | 30 | 59 | 48 |
+
+| machine | done, s | history, GB | bulk CPU-s a GB | cores busy, % | host took, % | a write, ms | why |
+|---|---|---|---|---|---|---|---|
+| The median | 105.8 | 8.7 | 11.7 | 92.8 | 10.0 | 0.3 |  |
+| log-24 | 115.0 | 8.7 | 8.0 | 94.0 | 31.6 | 0.9 | slower cores, a slower disk |
+| log-15 | 113.0 | 8.7 | 11.4 | 94.0 | 10.4 | 0.5 | full cores |
+| log-0 | 108.3 | 8.7 | 10.8 | 92.7 | 10.2 | 0.2 | full cores |
+| log-17 | 107.8 | 8.7 | 7.9 | 95.4 | 11.3 | 0.4 | full cores |
+
+| | `7d2df1c55` | `c0311228e` | `38134cf2c` |
+|---|---|---|---|
+| Hosts took of the log machines | 8% | 12% | 12% |
+| Seconds: backfill and audit + cutover + retirement | 98.2 + 12.3 + 10.0 | 103.9 + 32.3 + 12.2 | 110.8 + 18.0 + 12.1 |
+| Core-µs an event: sealing, auditing and the replay; shipping | 12.6; 2.9 | | 13.1; 3.1 |
+| Appends; fetches; the threads that write files | 4.0; 4.1; 1.0 | | 5.6; 5.5; 1.4 |
+| All the servers' processes | 32.3 | 36.3 | 37.9 |
+| Cores of the live load alone | 42 | | 50 |
+
+- **The log machines' cores still bind.** They were 91% busy in the backfill, and only 8% waited for work or for others. Sealing and audits had about 35 of their 144 cores, and the kernel, the tunnel and the hosts 55. Even with no cutover or retirement, 90 s would need a quarter more for sealing.
+- **The backfill was the slowest of the three.** The appends' threads took 11.9 cores over the clock, against 10.0 at `7d2df1c55`, and 9.3 for three times [the twelve](what-a-front-spends.md#the-changes-together). The slow beat was halved after that run, which probably explains it, and gave a median of 88 ms against 96. Only runs in turn can say.
+- **Lag goes with lost packets.** Its p99 was over 1 s in 56 of 142 seconds. In the median one of those, all machines together had 110 of TCP's time-outs, against 29 in the others. The median log machine had 1.2 a second and sent 48 segments again, and five had 6 to 12. The hosts took little of four of those five.
+  A third of the bad seconds came after the backfill, with a third of the cores idle but a client machine about 90% busy. We didn't find which partitions were late.
+- **The last tenth of the events again took 17 s,** where the others took 10 a tenth. On the twelve it took 9.
+- **Cutovers and retirement took 30 s.** Telling the benchmark's checkers was 5.6 of that, confirming keys 2.8, and deleting 8.9.
+- **The storm again took 14 s,** against an aim of 10.
+- Loading history took 120 s, off the clock, and the consumers needed 150 s after it to finish. We suspect the one that replays history, but didn't look.
