@@ -351,6 +351,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
 - [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
 - [wharves-5: a front's own bursts make it hand over to stores, again and again](cluster/wharves-5-a-front-loses-probes-in-its-own-bursts.md)
+- [wharves-7: a front whose link really loses packets keeps its partitions](cluster/wharves-7-a-lossy-front-keeps-its-partitions.md)
 - [wilds-7: a Kubernetes service account couldn't be a user](cluster/wilds-7-service-accounts.md)
 
 ## compaction
@@ -778,6 +779,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 - [A recovered partition redid only the mismatches that it found first](migration/a-recovered-partition-redid-only-its-first-mismatches.md)
 - [A second migration's first backfill, begun as a redo, went on lending the quarantine key](migration/looms-leads-a-first-backfill-as-a-redo.md)
+- [A store that led held five tasks, by lending them](migration/a-leading-store-lent-its-way-past-its-limit.md)
 - [admitted-3: replicas that had missed an abort passed an amended stream as sound](migration/admitted-3-replica-answered-before-the-abort.md)
 - [amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`](migration/amend-4-sealed-wrongly-by-0.2.0.md)
 - [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
@@ -1059,6 +1061,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-9: one busy partition stopped the patrol of all others](raft/disks-9-busy-partition.md)
 - [disks-10: a node whose journal was deleted stayed sound](raft/disks-10-deleted-journal.md)
 - [dusk-1: putting the newest disks back does not bring the partitions back](raft/dusk-1-newest-disks-judged-old.md)
+- [founders-1: after every machine but one keeper has started without its mount, no group has a leader](raft/founders-1-all-but-one-keeper-without-mounts.md)
 - [hauliers-2: in a grown cluster, a replica that came from a snapshot stopped its node on one damaged file](raft/hauliers-2-grown-group-and-a-snapshot.md)
 - [hunch-60: an image of a disk with no byte free passed for the disk](raft/hunch-60-count-on-a-full-disk.md)
 - [hunch-61: entries that a full disk had refused came back after a power cut](raft/hunch-61-refused-entries-return.md)

@@ -6,6 +6,8 @@
 
 **Cause.** `Rewrapper.CALL_TIMEOUT` is 25 s, for two calls of up to 30. `CommandWrapper.run` waits for the end of both streams.
 
-**latches-10 is fixed.** `CommandWrapper` takes what has come on both streams while it waits for the exit, and once more after it. Waiting a second for the streams' ends was proposed, but a starved reader could then have cut a key short. `CommandWrapperTest.itMayLeaveAProgramRunningThatHasItsStreams` is the test.
+**latches-10 is fixed.** `CommandWrapper` waits for the exit and the end of standard output, but not for that of standard error. Both cases are in `CommandWrapperTest`.
+
+The first fix waited for neither stream's end. The tester of that fix (a model) found squalls-2: a wrapper whose output passes through a filter that ends after it "printed nothing". Nothing tells such a filter from a program that merely keeps standard output, so that one must still redirect it.
 
 **charters-5 is still open.** Proposed: have the command start the wrapping and then poll. `testing/bugs/keeper/charters-5.py` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** It and its sibling for a replaced key now log in on a bare connection to each of the three nodes, and require each to refuse an append. So does the case of a removed issuer, which had the same race with a whole command's time to spare.
 
-**Checked by** a second model, from reading, which found it at least as strict about the server. It no longer shows which exception a stock producer gets when a key is withdrawn. 
+**Checked by** a second model, from reading, which found it at least as strict about the server. A third found the same of the removed issuer. No case now shows which exception an open stock producer gets when its token is no longer trusted. 

@@ -4,16 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.custody.KeyWrapper;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /**
@@ -34,7 +37,6 @@ record CommandWrapper(
 
   private static final int MOST_BYTES = 16 << 10;
   private static final int LAST_WORDS_CHARS = 400;
-  private static final Duration POLL = Duration.ofMillis(5);
   private static final Executor OWN_THREAD =
       task -> Thread.ofPlatform().daemon().name("wrapper").start(task);
 
@@ -60,14 +62,18 @@ record CommandWrapper(
 
   private byte[] run(String verb, byte[] input) {
     Process process = start(verb);
-    var answer = new ByteArrayOutputStream();
-    var errors = new ByteArrayOutputStream();
+    CompletableFuture<byte[]> answer = read(process.getInputStream());
+    CompletableFuture<byte[]> errors = read(process.getErrorStream());
     try (OutputStream in = process.getOutputStream()) {
       in.write(input);
     } catch (IOException _) {
       // It has ended already, and its exit code says how.
     }
-    if (!readUntilExit(process, answer, errors)) {
+    try {
+      // A program that it has left running may keep its standard error open for ever.
+      CompletableFuture.allOf(process.onExit(), answer)
+          .get(limit.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException | InterruptedException _) {
       var children = process.descendants().toList();
       process.destroyForcibly();
       children.forEach(ProcessHandle::destroyForcibly);
@@ -76,33 +82,15 @@ record CommandWrapper(
     if (process.exitValue() != 0) {
       throw Refusal.unavailable(
           "Asked to %s, it exited with %d, saying \"%s\"."
-              .formatted(verb, process.exitValue(), lastWords(errors.toByteArray())));
+              .formatted(
+                  verb,
+                  process.exitValue(),
+                  lastWords(errors.completeOnTimeout(new byte[0], 1, TimeUnit.SECONDS).join())));
     }
-    if (answer.size() == 0 || answer.size() > MOST_BYTES) {
+    if (answer.resultNow().length == 0 || answer.resultNow().length > MOST_BYTES) {
       throw Refusal.invalid("Asked to " + verb + ", it printed nothing, or over 16 KiB.");
     }
-    return answer.toByteArray();
-  }
-
-  /**
-   * Gives whether it ended in time. It never waits for a stream's end, which a program that the
-   * wrapper has left running may put off for ever.
-   */
-  private boolean readUntilExit(
-      Process process, ByteArrayOutputStream answer, ByteArrayOutputStream errors) {
-    long deadline = System.nanoTime() + limit.toNanos();
-    try (InputStream out = process.getInputStream();
-        InputStream err = process.getErrorStream()) {
-      boolean ended = false;
-      while (!ended && System.nanoTime() - deadline < 0) {
-        ended = process.waitFor(POLL);
-        takeWhatHasCome(out, answer);
-        takeWhatHasCome(err, errors);
-      }
-      return ended;
-    } catch (IOException | InterruptedException _) {
-      return false;
-    }
+    return answer.resultNow();
   }
 
   /** A wrap with an outdated command could be under a key that is about to be destroyed. */
@@ -132,11 +120,18 @@ record CommandWrapper(
     }
   }
 
-  /** Keeps no more than shows that it was too long. */
-  private static void takeWhatHasCome(InputStream from, ByteArrayOutputStream into)
-      throws IOException {
-    byte[] bytes = from.readNBytes(from.available());
-    into.write(bytes, 0, Math.min(bytes.length, MOST_BYTES + 1 - into.size()));
+  private static CompletableFuture<byte[]> read(InputStream stream) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (stream) {
+            byte[] start = stream.readNBytes(MOST_BYTES + 1);
+            stream.transferTo(OutputStream.nullOutputStream());
+            return start;
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        OWN_THREAD);
   }
 
   private static String lastWords(byte[] errors) {

@@ -40,11 +40,19 @@ class CommandWrapperTest {
   }
 
   @Test
-  void itMayLeaveAProgramRunningThatHasItsStreams() {
-    String helper = "while [ -d \"$PWD\" ]; do sleep 0.1; done &";
+  void itMayLeaveAProgramRunningThatHasItsStandardError() {
+    String helper = "while [ -d \"$PWD\" ]; do sleep 0.1; done >/dev/null &";
     var wrapper = wrapper(CommandWrapper.USUAL_LIMIT, "sh", "-c", helper + " sleep 0.2; cat");
 
     assertThat(wrapper.wrap(KEY).join()).isEqualTo(KEY);
+  }
+
+  @Test
+  void itsAnswerIsReadToTheEndThoughAFilterPassesItOnAfterItsExit() {
+    String script = "exec > >(sleep 1; cat); cat; sleep 0.5";
+
+    assertThat(wrapper(CommandWrapper.USUAL_LIMIT, "bash", "-c", script).wrap(KEY).join())
+        .isEqualTo(KEY);
   }
 
   @Test

@@ -33,6 +33,7 @@ import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.X509TrustedCertificateBlock;
@@ -117,7 +118,8 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
                 .formatted(one.getSubjectX500Principal(), one.getIssuerX500Principal()));
       }
       try {
-        one.verify(chain.get(i + 1).getPublicKey());
+        // The JDK lacks some curves that authorities use.
+        one.verify(chain.get(i + 1).getPublicKey(), new BouncyCastleProvider());
       } catch (InvalidKeyException | SignatureException _) {
         throw new CertificateException(
             "%s is followed by a certificate of %s with another key than signed it"

@@ -45,6 +45,7 @@ class CompanyCertificateFilesTest {
   @ValueSource(
       strings = {
         "cat mid root >>cert",
+        "unset signer; own=$ec; ec=\"${ec%P-256}brainpoolP256r1\"; chain; make $own $signer; cat mid root >>cert",
         "openssl x509 -in mid -trustout >>cert; cat root >>cert",
         "cat mid >>cert; openssl x509 -in root -key root.key -days 0 >>cert; sleep 1",
         "printf %s \"$(cat cert)\" \"$(cat mid)\" \"$(cat root)\" >all; mv all cert",

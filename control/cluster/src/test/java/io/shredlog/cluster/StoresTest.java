@@ -11,6 +11,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.topology.LeadRank;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,16 @@ class StoresTest {
         .singleElement()
         .extracting(Alarm::message, STRING)
         .startsWith("n1 leads only what no fit front can.");
+  }
+
+  @KnownBug("wharves-7")
+  void aFrontWhoseLinkLosesPacketsWithNoCrowdGivesWayToStores() {
+    site = new ZonedCluster("abc" + "ABC".repeat(2), 6);
+
+    site.world.network().slow(new NodeId(1), Duration.ZERO, 0.05);
+    site.world.runFor(ofSeconds(5));
+
+    assertThat(site.cluster.context(1).groups().leadsAny()).isFalse();
   }
 
   @ParameterizedTest
