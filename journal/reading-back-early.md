@@ -15,7 +15,7 @@ At `machine` with 6 million events, in turn, retirement took 2.3, 2.6 and 2.6 s 
 | Read from the end of a partition's audit, beside the cutovers | Built, and no better: see below. |
 | **Read each file after its audit, in a turn that no draft wants** | **Chosen.** |
 
-A reading has always counted for six hours, so an earlier one still shows that the disk has what was written. But damage to every copy between that reading and retirement is no longer caught, as it wasn't in 0.6.0. `DamageWhileDownTest` had such damage, and now makes it before the reading. A node that restarts still forgets them all.
+A reading has always counted for six hours, so an earlier one still shows that the disk has what was written. But damage to every copy between that reading and retirement is no longer caught, as it wasn't in 0.6.0. That is [barges-1](bugs/migration/barges-1-damage-after-the-early-reading.md). A node that restarts still forgets them all.
 
 The readings share `Syncs`' turns, so they slow down when appends' syncs do. Only files that this process wrote are read early, so a restart sets off no burst. Retirement's own readings take no turns, since another stream's backfill could keep them waiting.
 `checkAll` now reads 512 KiB at a time, and two files are read at once.

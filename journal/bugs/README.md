@@ -789,6 +789,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [anvils-1: a disk that fails the writes of range files doesn't stop its node](migration/anvils-1-failed-writes-of-range-files.md)
 - [assayers-1: a hold placed during the search for losses was missed](migration/assayers-1-a-hold-during-the-search.md)
 - [assayers-2: a hold on kept purposes refused a first migration](migration/assayers-2-a-hold-on-kept-purposes-refused-too-much.md)
+- [barges-1: retirement deletes the plaintext of a range whose every copy was damaged after its first reading](migration/barges-1-damage-after-the-early-reading.md)
 - [caveats-2, known-10: an erasure took a field that had been given to someone else](migration/caveats-2-a-reassigned-field.md)
 - [caveats-3: a hold from before stamps let a migration begin unchecked](migration/caveats-3-unstamped-holds.md)
 - [checks-4: `consumer-missed-type` is raised beside transactions](migration/checks-4-missed-type-alarm-beside-transactions.md)
@@ -1031,6 +1032,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
 - [tellers-3: small appends that each covered many partitions ran their leader out of heap](partitions/tellers-3-many-tiny-batches.md)
+- [tides-1: new consumers from the start starved one that was catching up](partitions/tides-1-new-readers-starved-a-late-one.md)
 - [trails-9: appends that waited for keys held up all others](partitions/trails-9-waiting-in-the-sealing-room.md)
 - [trails-11: a stream that was deleted under 0.2.0 has its offsets used again](partitions/trails-11-deleted-under-0.2.0.md)
 - [wharves-4: a late reader that meets a new leader is served as a replay](partitions/wharves-4-a-late-reader-meets-a-new-leader.md)

@@ -13,6 +13,8 @@ Both halves of the order are now kept where it is made, in `OrderedAppender`:
 
 That removed the special cases for tables and the limit on rounds.
 
+The tester of that fix (a model) found founders-2. With the keepers away, the first 6 or 7 s of such events were dropped, since a check of the clock that didn't end was answered as `NOT_LEADER`. That also closed the connection, and the next one's batches overtook. Such a batch now waits (`HeldAppendsTest.itOnlyPostponesABatchWhoseProducerHearsNoRefusal`).
+
 **Cost.** A connection's later batches wait while one is prepared again.
 
 **Tests.** `UnansweredTest` has the real appender, and `UnansweredAppendsTest.nothingOvertakesABatchWhoseRefusalIsOnItsWay` the queue. That class's stand-in for the log now leaves bad events out itself, so its case for them shows only the alarm and the order.

@@ -77,6 +77,18 @@ class HeldAppendsTest {
   }
 
   @Test
+  void itOnlyPostponesABatchWhoseProducerHearsNoRefusal() {
+    loseClockReadings();
+    var unanswered = new Unanswered(new Unanswered.Line(), true, _ -> {});
+    var batch = new Appender.Batch(LogWorld.ORDERS, batch(order("ada")), null, null, unanswered);
+
+    var results = log.world.await(connection.append(List.of(batch)));
+
+    assertThat(results.getFirst().outcome()).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(unanswered.line().isStopped()).isTrue();
+  }
+
+  @Test
   void aHandoverEndsTheWaitForTheClock() {
     loseClockReadings();
     var held = send(connection, batch(order("ada")));

@@ -69,12 +69,13 @@ class UnansweredTest {
 
   @Test
   void strangersAreLeftOutUnderKnownIds() {
-    LogWorld log = LogWorld.sealedBy(POLICY + "known_ids: true\n");
+    String note = "{\"type\":\"note\"}";
+    LogWorld log = LogWorld.sealedBy(POLICY + "  note: {clear: [key, $.type]}\nknown_ids: true\n");
 
-    assertThat(send(log, true, batch(order("a"), order("b"))))
-        .containsExactly(Outcome.INVALID_RECORD);
+    assertThat(send(log, true, batch(order("a"), order("b")), batch(order("a"), note, order("b"))))
+        .containsExactly(Outcome.INVALID_RECORD, Outcome.OK);
 
-    assertThat(log.values("reader")).isEmpty();
+    assertThat(log.values("reader")).containsExactly(note);
   }
 
   @Test

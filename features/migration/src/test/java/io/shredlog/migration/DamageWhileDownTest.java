@@ -3,6 +3,7 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.history.History;
@@ -47,6 +48,20 @@ class DamageWhileDownTest {
     damageEveryCopyOfTheFirstRangeToBeAudited();
     quayside.await(Step.BACKFILL);
     quayside.cutover();
+
+    quayside.call(MigrationRoutes.RETIRE, Quayside.ORDERS);
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(quayside.disksShowing(Orders.SECRET)).isEqualTo(LOG_NODES);
+  }
+
+  @KnownBug("barges-1")
+  void andIfEveryCopyIsDamagedAfterItsFirstReading() {
+    quayside.append(0, Orders.history(0, 400, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover();
+    quayside.world.runFor(Duration.ofSeconds(2));
+    String range = patrolledLast();
+    LOG_NODES.forEach(node -> quayside.machine(node).disk().flipBit(range, 400));
 
     quayside.call(MigrationRoutes.RETIRE, Quayside.ORDERS);
     quayside.world.runFor(Duration.ofSeconds(20));

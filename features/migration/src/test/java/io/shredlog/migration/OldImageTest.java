@@ -188,6 +188,8 @@ class OldImageTest {
     quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(PlaintextCopy.isOutstanding(quayside.anyNode().metadata().image(), "unheard-node-3"))
+        .isTrue();
     assertErasedOnceWrittenOff("unheard-node-3", "unheard-node-removed");
   }
 

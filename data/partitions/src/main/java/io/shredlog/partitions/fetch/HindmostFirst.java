@@ -1,8 +1,8 @@
 package io.shredlog.partitions.fetch;
 
 import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -10,14 +10,19 @@ import java.util.function.Supplier;
 /**
  * Makes a partition's late pages one at a time, the lowest offset first. Scattered readers would
  * each need the same events opened again. So, when pages are scarce, those ahead wait until those
- * behind have joined them. It belongs to the loop.
+ * behind have joined them. But readers may keep beginning again behind, so the foremost has some
+ * turns too. It belongs to the loop.
  */
 final class HindmostFirst {
-  private record Waiting(long offset, Supplier<CompletableFuture<?>> making) {}
+  private record Waiting(long offset, long arrival, Supplier<CompletableFuture<?>> making) {}
+
+  private static final int TURNS_FOR_ONE_OF_THE_FOREMOST = 4;
 
   private final Executor loop;
-  private final Queue<Waiting> waiting =
-      new PriorityQueue<>(1, Comparator.comparingLong(Waiting::offset));
+  private final NavigableSet<Waiting> waiting =
+      new TreeSet<>(Comparator.comparingLong(Waiting::offset).thenComparingLong(Waiting::arrival));
+  private long arrivals;
+  private long turns;
   private boolean busy;
 
   HindmostFirst(Executor loop) {
@@ -25,17 +30,18 @@ final class HindmostFirst {
   }
 
   void add(long offset, Supplier<CompletableFuture<?>> making) {
-    waiting.add(new Waiting(offset, making));
+    waiting.add(new Waiting(offset, arrivals++, making));
     if (!busy) {
       next();
     }
   }
 
   private void next() {
-    Waiting hindmost = waiting.poll();
-    busy = hindmost != null;
-    if (hindmost != null) {
-      hindmost.making.get().whenCompleteAsync((_, _) -> next(), loop);
+    busy = !waiting.isEmpty();
+    if (busy) {
+      boolean foremost = ++turns % TURNS_FOR_ONE_OF_THE_FOREMOST == 0;
+      Waiting chosen = foremost ? waiting.removeLast() : waiting.removeFirst();
+      chosen.making.get().whenCompleteAsync((_, _) -> next(), loop);
     }
   }
 }
