@@ -49,7 +49,7 @@ Keepers at nice 0 also halved a single erasure's time.
 
 Nice 12 for background work and chores, 14 for the optimising compiler, and 0 for keepers. It applies only to a node of one or two cores that shares them, as under `local start`. A small node with its own machine has one share, and was not measured.
 
-**The price is a backfill that takes up to a quarter longer,** since the live load spends some of its gain on smaller batches.
+**The price is a backfill that takes up to a quarter longer,** since the live load spends some of its gain on smaller batches. On a quiet machine, a build with this and other changes took 172, 119 and 216 s in turn with 89, 108 and 88, for a lag p99 of 1,327, 831 and 2,007 ms against 1,458, 7,766 and 1,311. So the price may be half the rate. It stays, since only with it has `small` passed its gate.
 
 ## At full length
 
