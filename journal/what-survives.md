@@ -33,7 +33,7 @@ More is not always safer: once the old generation reaches into the reserve, G1 g
 | full collections, with a reserve of | 30 | 35 | 40 |
 |---|---|---|---|
 | On each node with the small heap, three fifths of which is live | 1, 2, 1; 0, 0, 0 | 1, 1, 1 | 2, 3, 4 |
-| At `machine` size, in six runs | 1, with 6 million events | Not run | 0, with 4 million |
+| At `machine` size | 1 in twelve runs, with 5 or 6 million events | 0 in three, with 12 million | 0 in six, with 4 million |
 
 A page is now kept only for the views that have yet to pass it, and a copy only for its own filter's readers. A reader that has disconnected keeps nothing. A whole crowd that lags still fills the room, as it should: each would otherwise open the same events again.
 
