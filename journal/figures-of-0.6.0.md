@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-[The manual](../docs/benchmarks.md) has the headline figures and their commands. This page has what else those runs showed, and the runs that failed.
+[The manual](../docs/benchmarks.md) has the commands. This page has what the runs showed, and the runs that failed.
 
 Each comparison had its own otherwise idle 32-core AMD EPYC virtual machine, which touched most of its memory first. The builds ran three times each, in turn, the older first. No run was repeated or left out. **Compare only within a table.**
 *Waiting for the host* is in core-seconds over a whole turn, and over 30 means a busy host.
@@ -119,3 +119,37 @@ Only the second runs both had a quiet host. **Reads, filtered reads and a backup
 | `strangers` | 2.5; 2.6 |
 | `avro` | 2.5; 2.5 |
 | `protobuf` | unfinished; 2.2 |
+
+## The manual's tables at the time
+
+A star marks a busy host. These are `machine`, `small` and `bench appends`.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Events a second for each server core | 9,451\*; 11,079; 9,683 | **14,447; 13,583**; 12,841 |
+| Seconds | 79; 68; 78 | 52; 55; 58 |
+| Server CPU-seconds a million | 77; 67; 75 | 49; 50; 62 |
+| Append p50, ms | 195; 165; 158 | 152; 161; 159 |
+| Append p99, ms | 1,057; 1,090; 786 | 532; 514; 684 |
+| Tail lag p99, ms | 1,524; 1,466; 1,098 | 819; 758; 1,065 |
+| A storm of erasures, s | 8.7; 7.9; 7.8 | 4.3; 3.7; 5.8 |
+| One erasure when idle, the slowest of five, ms | 37; 33; 30 | 31; 43; 31 |
+| The live load alone: cores, once warm | 9.2; 8.6; 9.0 | 8.0; 7.6; 7.3 |
+| Its writes, MB/s | 618; 654; 699 | 377; 349; 320 |
+| Peak memory, GB | 10.8; 10.7; 10.8 | 11.7; 11.5; 11.7 |
+| Peak disk, GB | 39; 37; 39 | 32; 32; 33 |
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| Events a second for each core | 5,572\*; 4,359 | 6,139; 5,690 |
+| Append p50, ms | 89; 87 | 103; 110 |
+| Append p99, ms | 672; 705 | 1,188; 1,581 |
+| Tail lag p99, ms | 1,012; 1,081 | 1,679; 2,408 |
+| A storm of erasures, s | 7.6; 8.1 | 6.9; 7.9 |
+
+| | server CPU-µs an event | p50, ms | p99, ms |
+|---|---|---|---|
+| Java, 0.5.0 | 123\*; 141\*; 115 | 34; 39; 32 | 69; 92; 54 |
+| Java, 0.6.0 | 180\*; 163; 164 | 57; 11; 11 | 195; 18; 18 |
+| librdkafka, 0.5.0 | 130\*; 148\*; 132 | 42; 45; 42 | 70; 79; 70 |
+| librdkafka, 0.6.0 | 147\*; 177; 180 | 358; 15; 15 | 2,310; 25; 25 |

@@ -140,3 +140,20 @@ The changes between the next two builds were chiefly to appends: a quicker start
 
 Only the newer build's second run passed every gate. **Its rate is about half the older one's,** probably because background work has less weight. Each of its runs had one full collection.
 In the older build's second run, appends stalled for 8 s from second 3, and a keeper was judged unfit. We did not find why.
+
+## The other benchmarks
+
+Each turn ran [`bench appends`](../docs/benchmarks.md#small-appends), then `bench wide --scale 0.5 --shapes usual --steps append,read,filtered,replay,backup` on 16 cores, and then the build's own `bench peer --only shredlog --targets T1 --events 6000000`.
+No turn waited over 2 core-seconds for the host. There was no time for the other shapes, or for the peer itself.
+
+| | `c7a70b01`, s | `bfdfedba4`, s | `c7a70b01`, CPU-s | `bfdfedba4`, CPU-s |
+|---|---|---|---|---|
+| Append | 1.05; 1.10; 1.15 | 1.11; 1.09; 1.08 | 9.8; 10.2; 10.6 | 10.3; 10.5; 9.8 |
+| Read | 0.32; 0.38; 0.37 | 0.37; 0.34; 0.36 | 2.9; 3.3; 3.1 | 3.1; 2.9; 3.0 |
+| Filtered read | 0.21; 0.29; 0.36 | 0.24; 0.27; 0.26 | 1.5; 1.8; 1.9 | 1.7; 2.0; 1.8 |
+| Replay | 1.46; 1.36; 1.55 | 1.71; 1.70; 1.32 | 7.8; 9.2; 9.0 | 9.1; 10.1; 7.6 |
+| **Backup** | 2.42; 2.32; 2.53 | **2.17; 2.11; 2.25** | 5.6; 5.4; 5.9 | **4.4; 4.5; 4.7** |
+| **T1, with its CPU for each million** | 6.5; 6.2; 6.4 | **6.7; 6.7; 7.1** | 11.8; 11.5; 11.9 | **12.7; 11.9; 13.3** |
+
+A backup takes 0.80 of the CPU. **A migration with no other load takes 1.08 of the CPU and 1.05 of the time,** so some of the main job's lost rate has nothing to do with the live load.
+Small appends take about 1.04 of the CPU, at the same latency. So what 0.6.0 lost there and in live reads has not been regained.
