@@ -34,4 +34,4 @@ These are reckoned from the small runs, and written down beforehand.
 | The first seconds | Every store compiles on its one core, and makes its TLS connections to all shards at once. |
 | Cutovers and retirement | They don't shrink with more machines, and wait for the slowest of 900. |
 
-The run has not been made yet.
+The run has not been made yet. The build and scripts were ready at `bfdfedba4`, but no more than 500 machines were to be had that day. We did not put two stores on each of half as many: that costs as much, and would have left nothing for this run.
