@@ -247,7 +247,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Readers are checked against the seed, record by record](checking-from-the-seed.md)
 - [Release 0.2.0's figures on one machine](second-release-figures.md)
 - [The baseline](baseline.md)
+- [The cost of 0.7.0's fixes](the-cost-of-0.7.0s-fixes.md)
 - [The figures of 0.6.0](figures-of-0.6.0.md)
+- [The figures of 0.7.0](figures-of-0.7.0.md)
 - [The first release's figures](first-release-figures.md)
 - [The main job, merge by merge, after 0.5.0](the-main-job-after-0.5.0.md)
 - [The peak, against 0.3.0](the-peak-after-0.3.0.md)

@@ -950,6 +950,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-6: the end of a quiet log could not be mended after a change of leader](partitions/disks-6-end-of-quiet-log.md)
 - [disks-7: a quiet partition's last file never expired after a change of leader](partitions/disks-7-last-file-kept.md)
 - [drovers-3: kafkajs lost count of its sequences between two leaders](partitions/drovers-3-kafkajs-lost-count-between-two-leaders.md)
+- [drovers-4: kafkajs sends an acknowledged partition again](partitions/drovers-4-kafkajs-sends-an-acknowledged-partition-again.md)
 - [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
 - [executors-2: the lag was wrong for a consumer that was not tied to its group](partitions/executors-2-consumer-apart-from-its-group.md)
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)

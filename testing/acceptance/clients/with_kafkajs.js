@@ -18,14 +18,27 @@ const settings = {
 }
 const kafka = new Kafka(settings)
 
-async function produce(codec, topic, retry = {}) {
+function readMessages() {
+  const lines = fs.readFileSync(0, 'utf8').split('\n').filter(Boolean)
+  return lines.map(line => line.split('\t')).map(([key, value]) => ({ key, value }))
+}
+
+async function produce(codec, topic, messages = readMessages(), retry = {}) {
   const producer = kafka.producer({ idempotent: true, retry, createPartitioner: Partitioners.DefaultPartitioner })
   await producer.connect()
-  const lines = fs.readFileSync(0, 'utf8').split('\n').filter(Boolean)
-  const messages = lines.map(line => line.split('\t')).map(([key, value]) => ({ key, value }))
   const compression = { none: CompressionTypes.None, gzip: CompressionTypes.GZIP }[codec]
   await producer.send({ topic, messages, compression })
   await producer.disconnect()
+}
+
+// Each key has a producer, so that each send is to one partition, as the manual asks.
+async function persist(codec, topic) {
+  const all = readMessages()
+  const keys = [...new Set(all.map(message => message.key))]
+  const retry = { retries: Number.MAX_SAFE_INTEGER }
+  await Promise.all(keys.map(key => produce(codec, topic, all.filter(message => message.key === key), retry)))
+  // The client leaks a connection when it drops a broker, which would keep the process alive.
+  process.exit()
 }
 
 async function consume(topic, fromBeginning = true, { partitionAssigners, client = kafka, onJoin, groupId = NAME } = {}) {
@@ -99,7 +112,7 @@ async function end(topic) {
 const [action, ...rest] = process.argv.slice(2)
 const actions = {
   produce,
-  persist: (codec, topic) => produce(codec, topic, { retries: Number.MAX_SAFE_INTEGER }),
+  persist,
   consume,
   end,
   follow: topic => consume(topic, false),
